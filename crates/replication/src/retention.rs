@@ -202,7 +202,7 @@ fn list_expiries(
             };
             let mut generations = history.iter().map(|(summary, _)| summary.generation);
             state.has_third_format()
-                && !state.has_fourth_format()
+                && state.get_format_version() < splitkey_catalog::state::FormatVersion::FOURTH
                 && !archive.is_root()
                 && state.get_current_tree().get_entry(archive).is_some()
                 && generations.rfind(is_own_publish) == Some(generation)

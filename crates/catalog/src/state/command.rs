@@ -1,4 +1,7 @@
 //! Entries of the replicated log and their outcomes.
+//!
+//! postcard encodes by position, and stored logs and publishers of release 0.4.0 use these types. So
+//! an enum only gains variants at its end, and no field changes.
 
 use std::{fmt, num::NonZeroU32, sync::Arc};
 
@@ -52,7 +55,6 @@ pub struct FileAttributes {
     pub sha256: Option<[u8; 32]>,
 }
 
-/// The variants after `SetImmutable` need a publication that `BeginScoped` has opened.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Creates missing parents. A directory put over a directory keeps its children.
@@ -98,27 +100,18 @@ impl Change {
         }
     }
 
-    fn get_format_version(&self) -> FormatVersion {
-        match self {
-            Self::Put(..) | Self::Remove(_) | Self::SetImmutable(..) => FormatVersion::FIRST,
-            Self::PutFile(..) | Self::AllowReplacement(_) | Self::SetTakenDown(..) => {
-                FormatVersion::SECOND
-            }
-            Self::SetHeld(..) => FormatVersion::THIRD,
-            Self::MarkPrivate(_) | Self::MarkUncompared(_) => FormatVersion::FIFTH,
-        }
-    }
-
-    pub(super) fn check_scope(&self, provenance: Option<&Provenance>) -> Result<(), Rejection> {
-        let is_in_scope = match (provenance.map(|scope| &scope.prefix), self.get_path()) {
-            (None, _) => self.get_format_version() == FormatVersion::FIRST,
-            (Some(Some(prefix)), Some(path)) => prefix.contains(path),
-            (Some(prefix), path) => prefix.is_none() && path.is_none(),
+    pub(super) fn check_scope(&self, provenance: &Provenance) -> Result<(), Rejection> {
+        let is_in_scope = match (&provenance.prefix, self.get_path()) {
+            (Some(prefix), Some(path)) => prefix.contains(path),
+            (prefix, path) => prefix.is_none() && path.is_none(),
         };
-        let describe_failure = || format!("{self:?} is outside the scope of its publication");
         is_in_scope
             .then_some(())
-            .ok_or_else(|| Rejection::Refused(describe_failure()))
+            .ok_or_else(|| self.describe_scope_violation())
+    }
+
+    pub(super) fn describe_scope_violation(&self) -> Rejection {
+        Rejection::Refused(format!("{self:?} is outside the scope of its publication"))
     }
 }
 
@@ -135,6 +128,15 @@ pub struct Provenance {
 }
 
 impl Provenance {
+    /// For a publication that names no author or prefix, and so overlaps every other.
+    pub(super) fn for_whole_site() -> Self {
+        Self {
+            author: String::new(),
+            prefix: Some(CatalogPath::default()),
+            is_archive: false,
+        }
+    }
+
     pub fn overlaps(&self, prefix: Option<&CatalogPath>) -> bool {
         (self.prefix.as_ref().zip(prefix)).is_some_and(|(own, other)| own.overlaps(other))
     }
@@ -163,8 +165,7 @@ pub enum Command {
         batch_index: usize,
         changes: Arc<[Change]>,
     },
-    /// Makes the private tree current. If nothing differs, it makes no generation in format 3, one
-    /// whose `change_count` is zero in format 4, and a confirmation from format 5.
+    /// Makes the private tree current. If nothing differs, it makes a confirmation, not a generation.
     Commit {
         id: PublicationId,
         batch_count: usize,
@@ -216,33 +217,6 @@ pub struct CommitRequest {
     pub time: u64,
     pub description: String,
     pub limits: CommitLimits,
-}
-
-impl Command {
-    /// Returns the first format in which origins understand this command.
-    pub fn get_format_version(&self) -> FormatVersion {
-        match self {
-            Self::Begin { .. }
-            | Self::Commit { .. }
-            | Self::Abort { .. }
-            | Self::ExpireGenerations { .. }
-            | Self::Revoke { .. } => FormatVersion::FIRST,
-            Self::Stage { changes, .. } => {
-                (changes.iter().map(Change::get_format_version).max()).unwrap_or_default()
-            }
-            Self::RaiseFormat(version) => *version,
-            Self::ExpireListedGenerations(expiries)
-                if (expiries.iter()).any(|(_, expiry)| matches!(expiry, Expiry::OutsideAll(_))) =>
-            {
-                FormatVersion::SIXTH
-            }
-            Self::CommitWithLimits(_) | Self::ExpireListedGenerations(_) => FormatVersion::THIRD,
-            Self::RecordHistoryLoss { .. } | Self::BeginScoped { .. } | Self::Abandon { .. } => {
-                FormatVersion::SECOND
-            }
-            Self::Extension(command) => command.get_format_version(),
-        }
-    }
 }
 
 impl fmt::Display for Command {

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, FormatVersion, HistoryUsage,
-    Rejection, Tree,
+    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, HistoryUsage, Rejection,
+    Tree,
     former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
@@ -26,9 +26,8 @@ pub(super) struct Draft {
     site: Site,
     /// The `created` date of new nodes. It exceeds every date in the part of `base` that changes.
     date: u64,
-    /// The publisher's clock. It is `None` in catalog format 1, where files have no other date
-    /// than `created`.
-    time: Option<u64>,
+    /// The publisher's clock, as a Unix time.
+    time: u64,
     /// Where a symlink was removed, or one that is not transparent was put.
     symlink_paths: Arc<SortedMap<CatalogPath, ()>>,
     /// The dates that new files would have if no symlink had ever been at or above their paths.
@@ -38,13 +37,12 @@ pub(super) struct Draft {
     prefix_change_count: usize,
     takedowns: BTreeMap<BlobRef, bool>,
     has_expiry_delays: bool,
-    /// Files can then have the date 0, and their modification times below a former symlink.
-    pub is_opened_in_fifth_format: bool,
+
     pub history_usage: HistoryUsage,
 }
 
 impl Draft {
-    pub fn new(base: &Arc<Site>, date: u64, time: Option<u64>) -> Self {
+    pub fn new(base: &Arc<Site>, date: u64, time: u64) -> Self {
         Self {
             base: base.clone(),
             site: Site::clone(base),
@@ -56,7 +54,7 @@ impl Draft {
             prefix_change_count: 0,
             takedowns: BTreeMap::new(),
             has_expiry_delays: false,
-            is_opened_in_fifth_format: false,
+
             history_usage: HistoryUsage::default(),
         }
     }
@@ -67,7 +65,7 @@ impl Draft {
         &self.base.tree
     }
 
-    /// Applies the rules that catalog format 3 adds for staging `change`. `removed_count` counts
+    /// Fails if `change` exceeds a limit or changes a held path. `removed_count` counts
     /// the paths that the batch has replaced or removed.
     pub fn check_change(
         &self,
@@ -98,7 +96,7 @@ impl Draft {
         }
     }
 
-    /// Applies the rules that catalog format 4 adds: a publish may not make a held path immutable or
+    /// A publish may not make a held path immutable or
     /// mutable, and a removed symlink counts as an immutable path's former content.
     pub fn check_immutability(&self, change: &Change, is_archive: bool) -> Result<(), Rejection> {
         match change {
@@ -259,8 +257,8 @@ impl Draft {
     }
 
     fn record_removal(&mut self, path: &CatalogPath, node: &Node) {
-        let (draft_date, records_dates) = (self.date, self.time.is_some());
-        let get_date = |node: &Node| get_final_date(node, draft_date).filter(|_| records_dates);
+        let draft_date = self.date;
+        let get_date = |node: &Node| get_final_date(node, draft_date);
         for path in self
             .site
             .record_removed_subtree(path, node, get_date, &mut self.history_usage)
@@ -315,8 +313,7 @@ impl Draft {
             }
             Content::Symlink(target) => {
                 let mut names = split_path(target).skip_while(|name| *name == b"..");
-                if self.time.is_some()
-                    && old.is_none()
+                if old.is_none()
                     && former.is_none()
                     && !self.site.has_symlink_history(path)
                     // What precedes such a component could have been a symlink.
@@ -349,13 +346,11 @@ impl Draft {
         attributes: &FileAttributes,
         old: Option<&Node>,
     ) -> Option<u64> {
-        let time = self.time?;
+        let time = self.time;
         let previous_date = match old {
             Some(old) => get_final_date(old, self.date)?,
             None => match self.site.get_former_content(path) {
-                None if self.is_opened_in_fifth_format
-                    && (attributes.modified, self.site.min_date) == (Some(0), 0) =>
-                {
+                None if (attributes.modified, self.site.min_date) == (Some(0), 0) => {
                     return Some(UNIX_EPOCH_DATE);
                 }
                 None => 0,
@@ -449,24 +444,14 @@ impl Draft {
     }
 
     /// Returns `current` with this draft's changes, which are all at or below `prefix`. Nothing
-    /// there may have changed since the draft's base. New nodes get at least `min_date`. `limits`
-    /// applies from `format` 3.
+    /// there may have changed since the draft's base. New nodes get at least `min_date`.
     pub fn merge_into(
         self,
         current: &Site,
         prefix: Option<&CatalogPath>,
         min_date: u64,
         limits: &CommitLimits,
-        format: FormatVersion,
     ) -> Site {
-        if self.time.is_none() {
-            // Such a draft conflicts with every other change, but a new format may have advanced the listings' dates.
-            let mut site = self.site;
-            if format >= FormatVersion::SIXTH {
-                site.takedowns_changed_at = current.get_latest_date() + 1;
-            }
-            return site;
-        }
         let date = (self.date.max(min_date)).max(current.get_latest_date() + 1);
         let mut merged = current.clone();
         for (blob, is_taken_down) in &self.takedowns {
@@ -502,18 +487,14 @@ impl Draft {
         (merged.immutable_prefixes).replace_within(&immutable_prefixes, prefix);
         merged.holds.replace_within(&holds, prefix);
         let symlink_paths = (self.symlink_paths.iter().map(|(path, ())| path.clone()))
-            .filter(|path| {
-                format < FormatVersion::SIXTH || !merged.carry_over_transparency(current, path)
-            })
+            .filter(|path| !merged.carry_over_transparency(current, path))
             .collect();
-        let limits = (format >= FormatVersion::THIRD).then(|| TrackingLimits {
+        let limits = Some(TrackingLimits {
             own_prefix: limits.granted_prefix.as_ref().unwrap_or(prefix),
             max_step_count: limits.max_symlink_step_count,
-            counts_bytes: format >= FormatVersion::FOURTH,
+            counts_bytes: true,
         });
-        if self.is_opened_in_fifth_format {
-            merged.set_dates_below_former_symlinks(current, &self.conditional_dates);
-        }
+        merged.set_dates_below_former_symlinks(current, &self.conditional_dates);
         merged.update_symlink_dates(current, &symlink_paths, limits);
         merged
     }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A catalog starts at [`Self::FIRST`]. Its version is the highest that any applied command needs,
+/// An empty log has [`Self::FIRST`]. Its version is the highest that any applied command needs,
 /// and its snapshots have that version, so older origins can read it until the first such command.
 ///
 /// At a released version, a command must keep the effect that it has in that release, or origins of
@@ -21,9 +21,11 @@ impl FormatVersion {
     pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
+    /// The format of release 0.4.0.
     pub const SIXTH: Self = Self(6);
+    pub const SEVENTH: Self = Self(7);
     /// The newest format that this build reads and writes.
-    pub const LATEST: Self = Self::SIXTH;
+    pub const LATEST: Self = Self::SEVENTH;
 
     pub(crate) fn iter_known() -> impl DoubleEndedIterator<Item = Self> {
         (Self::FIRST.0..=Self::LATEST.0).map(Self)

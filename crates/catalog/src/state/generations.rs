@@ -132,10 +132,7 @@ impl CatalogState {
 
     /// Iterates over the parts of the site for which `generation` is retained.
     pub fn iter_retained_prefixes(&self, generation: u64) -> impl Iterator<Item = &CatalogPath> {
-        let further = self
-            .extensions_v6
-            .further_retained_prefixes
-            .get(&generation);
+        let further = self.records.further_retained_prefixes.get(&generation);
         (self.get_retained_prefix(generation).into_iter()).chain(further.into_iter().flatten())
     }
 
@@ -157,7 +154,7 @@ impl CatalogState {
                 Some(&retained.retained_prefix).filter(|prefix| !prefix.is_root()),
             ]
         });
-        let recorded = self.extensions_v4.archives.iter();
+        let recorded = self.records.archives.iter();
         prefixes.flatten().chain(recorded).cloned().collect()
     }
 
@@ -167,21 +164,19 @@ impl CatalogState {
         let prefixes = (self.generations.iter())
             .filter_map(|(_, retained)| retained.provenance.as_ref()?.prefix.clone());
         let paths = prefixes.flat_map(|prefix| prefix.iter_ancestors().chain([prefix]));
-        let retained_prefixes = (self.generations.iter().filter(|_| self.has_sixth_format()))
+        let retained_prefixes = (self.generations.iter())
             .flat_map(|(generation, _)| self.iter_retained_prefixes(*generation).cloned())
             .filter(|prefix| !prefix.is_root());
         let paths = paths.chain(retained_prefixes);
         let mut recorded = BTreeSet::from_iter(paths.filter_map(|path| archives.take(&path)));
-        if self.has_sixth_format()
-            && let Some(&(oldest, _)) = self.generations.iter().next()
-        {
+        if let Some(&(oldest, _)) = self.generations.iter().next() {
             let current = self.resolve_generation(self.generation);
             recorded.extend(archives.into_iter().filter(|archive| {
                 let date = self.get_change_date(current, archive);
                 date.is_some() && date != self.get_change_date(oldest, archive)
             }));
         }
-        self.extensions_v4.archives = Arc::new(recorded);
+        self.records.archives = Arc::new(recorded);
     }
 
     /// Returns the date of the last change at or below `path` up to `generation`, or `None` if
@@ -197,7 +192,7 @@ impl CatalogState {
     /// Increases whenever generations expire, in whole or in part.
     pub fn get_expiry_version(&self) -> u64 {
         let oldest = self.generations.iter().next();
-        oldest.map_or(0, |(generation, _)| *generation) + self.extensions_v3.expiry_count
+        oldest.map_or(0, |(generation, _)| *generation) + self.records.expiry_count
     }
 
     /// Visits, at least once, each retained blob that was not retained in `earlier`. With the
@@ -232,8 +227,8 @@ impl CatalogState {
     }
 
     pub(super) fn expire_listed_generations(&mut self, expiries: Vec<(u64, Expiry)>) {
-        self.extensions_v3.expiry_count += 1;
-        let archives = self.has_fourth_format().then(|| self.list_archives());
+        self.records.expiry_count += 1;
+        let archives = self.list_archives();
         let (current, mut last_expired) = (self.resolve_generation(self.generation), 0);
         for (generation, expiry) in expiries {
             if generation == current || self.generations.get(&generation).is_none() {
@@ -247,7 +242,7 @@ impl CatalogState {
             };
             prefixes.retain(|prefix| self.is_retained_at(generation, prefix));
             let generations = Arc::make_mut(&mut self.generations);
-            let further_prefixes = Arc::make_mut(&mut self.extensions_v6.further_retained_prefixes);
+            let further_prefixes = Arc::make_mut(&mut self.records.further_retained_prefixes);
             if is_whole {
                 generations.remove(&generation);
                 further_prefixes.remove(&generation);
@@ -269,10 +264,7 @@ impl CatalogState {
             if retained.retained_prefix.is_root() {
                 next_tree = retained.tree.clone();
             } else {
-                let further = self
-                    .extensions_v6
-                    .further_retained_prefixes
-                    .get(&generation);
+                let further = self.records.further_retained_prefixes.get(&generation);
                 for prefix in further
                     .into_iter()
                     .flatten()
@@ -284,9 +276,7 @@ impl CatalogState {
                 generations.insert(generation, retained);
             }
         }
-        if let Some(archives) = archives {
-            self.record_archives(archives);
-        }
+        self.record_archives(archives);
         self.expire_confirmations(last_expired);
         self.expire_private_paths();
     }

@@ -1,17 +1,19 @@
 //! The deterministic state machine that origins replicate.
 
+mod batches;
 mod command;
 mod draft;
-mod extensions;
 mod format;
 mod former_contents;
 mod generations;
 mod history;
 mod limits;
+mod migration;
 mod path;
 mod prefix_set;
 mod publication;
 mod quota;
+mod records;
 mod resolve;
 mod site;
 mod snapshot;
@@ -23,6 +25,7 @@ mod tree;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
     sync::Arc,
 };
 
@@ -30,17 +33,24 @@ pub use command::{
     Change, Command, CommitRequest, Content, Entry, FileAttributes, MAX_EXPIRY_DELAY, Outcome,
     Provenance, PublicationId, Rejection,
 };
-pub use extensions::*;
-use extensions::{Extensions, ExtensionsV3, ExtensionsV4, ExtensionsV5, ExtensionsV6};
 pub use format::FormatVersion;
 use generations::Generation;
 pub use generations::{Expiry, GenerationSummary, sanitize_description};
 pub use limits::CommitLimits;
+use migration::FrozenState;
 pub use path::{CatalogPath, Escaped, InvalidPath, MAX_PATH_LENGTH};
 use publication::Publication;
 pub use quota::Quota;
+use records::Records;
+pub use records::{
+    ExtensionCommand,
+    history_usage::HistoryUsage,
+    read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups},
+    request_order::OrderedCommand,
+    site_settings::{SettingsUpdate, UrlAction, UrlRule, UrlRules},
+};
 pub use resolve::{Listing, ListingChild, ListingEntry, Resolution, ResolvedFile};
-use serde::{Deserialize, Serialize};
+
 use site::Site;
 use sorted_map::SortedMap;
 use splitkey_store::BlobRef;
@@ -52,57 +62,22 @@ const MAX_CLOCK_TIME: u64 = 221_845_392_000;
 /// paced. It bounds the dates that a lost generation can have had.
 pub const MAX_DATE_LEAD: u64 = 3600;
 
-/// The part of the state that a snapshot stores as one record.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Coordination {
-    publications: BTreeMap<PublicationId, Arc<Publication>>,
-    durability_epoch: u64,
-    revoked_edges: Arc<BTreeSet<String>>,
-}
-
 /// Cloning is O(1). Generation 0 is the empty tree.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct CatalogState {
     generation: u64,
     site: Arc<Site>,
     generations: Arc<SortedMap<u64, Arc<Generation>>>,
-    coordination: Arc<Coordination>,
-    format_version: FormatVersion,
-    extensions: Extensions,
-    extensions_v3: ExtensionsV3,
-    extensions_v4: ExtensionsV4,
-    extensions_v5: ExtensionsV5,
-    extensions_v6: ExtensionsV6,
+    publications: Arc<BTreeMap<PublicationId, Arc<Publication>>>,
+    records: Records,
+    /// Set until the log raises the format to 7. The other fields are then only a view of it.
+    frozen: Option<Arc<FrozenState>>,
 }
 
 impl CatalogState {
     /// Returns the number of the last commit, which may be that of a confirmation.
     pub fn generation(&self) -> u64 {
         self.generation
-    }
-
-    pub fn get_format_version(&self) -> FormatVersion {
-        self.format_version
-    }
-
-    /// Whether commands have their effect of format 3, and may change `extensions_v3`.
-    pub fn has_third_format(&self) -> bool {
-        self.format_version >= FormatVersion::THIRD
-    }
-
-    /// Whether commands have their effect of format 4, and may change `extensions_v4`.
-    pub fn has_fourth_format(&self) -> bool {
-        self.format_version >= FormatVersion::FOURTH
-    }
-
-    /// Whether commands have their effect of format 5, and may change `extensions_v5`.
-    pub fn has_fifth_format(&self) -> bool {
-        self.format_version >= FormatVersion::FIFTH
-    }
-
-    /// Whether commands have their effect of format 6, and may change `extensions_v6`.
-    pub fn has_sixth_format(&self) -> bool {
-        self.format_version >= FormatVersion::SIXTH
     }
 
     /// Returns a date that no response has exceeded so far.
@@ -144,11 +119,11 @@ impl CatalogState {
     }
 
     pub fn is_revoked(&self, edge: &str) -> bool {
-        self.coordination.revoked_edges.contains(edge)
+        self.records.revoked_edges.contains(edge)
     }
 
     pub fn get_revoked_edges(&self) -> &BTreeSet<String> {
-        &self.coordination.revoked_edges
+        &self.records.revoked_edges
     }
 
     pub fn get_immutable_prefixes(&self) -> &BTreeSet<CatalogPath> {
@@ -170,21 +145,20 @@ impl CatalogState {
 
     /// Iterates over the open publications, each with the time of its last renewal.
     pub fn iter_publications(&self) -> impl Iterator<Item = (PublicationId, u64)> {
-        self.coordination
-            .publications
+        self.publications
             .iter()
             .map(|(id, publication)| (*id, publication.renewed_at))
     }
 
     /// Returns the blobs that an open publication adds, by batch.
     pub fn get_reserved_blobs(&self, id: PublicationId) -> Option<&[Arc<[BlobRef]>]> {
-        Some(&self.coordination.publications.get(&id)?.reserved_blobs)
+        Some(&self.publications.get(&id)?.reserved_blobs)
     }
 
     /// Counts the aborted publications. A count of blob copies is valid only for a publication that
     /// was opened in the epoch of that count or earlier.
     pub fn get_durability_epoch(&self) -> u64 {
-        self.coordination.durability_epoch
+        self.records.durability_epoch
     }
 
     pub fn get_takedowns(&self) -> &BTreeSet<BlobRef> {
@@ -197,29 +171,20 @@ impl CatalogState {
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
-        let (had_third_format, had_fifth_format) =
-            (self.has_third_format(), self.has_fifth_format());
-        let had_fourth_format = self.has_fourth_format();
-        self.format_version = self.format_version.max(command.get_format_version());
-        if self.has_fourth_format() && !had_fourth_format {
-            // Earlier snapshots omit the drafts' base trees, so these can differ between origins.
-            self.rebuild_drafts(BTreeMap::new())?;
-        }
-        if self.has_fifth_format() && !had_fifth_format {
-            self.record_earlier_lifts();
-        }
-        if self.has_sixth_format() && !had_third_format && self.generation > 0 {
-            // Releases up to 0.2.0 served the listings' current dates with other markup.
-            Arc::make_mut(&mut self.site).takedowns_changed_at = self.get_latest_date() + 1;
-        }
+        let command = match self.apply_in_earlier_format(command) {
+            ControlFlow::Break(outcome) => return outcome,
+            ControlFlow::Continue(command) => command,
+        };
         match command {
-            Command::Begin { id, time } => return self.begin_publication(id, time, None, None),
+            Command::Begin { id, time } => {
+                return self.begin_publication(id, time, Provenance::for_whole_site(), None);
+            }
             Command::BeginScoped {
                 id,
                 time,
                 provenance,
                 quota,
-            } => return self.begin_publication(id, time, Some(provenance), quota),
+            } => return self.begin_publication(id, time, provenance, quota),
             Command::Abandon { id } => return self.abandon_publication(id),
             Command::Stage {
                 id,
@@ -253,8 +218,7 @@ impl CatalogState {
             }
             Command::ExpireListedGenerations(expiries) => self.expire_listed_generations(expiries),
             Command::Revoke { edge } => {
-                Arc::make_mut(&mut Arc::make_mut(&mut self.coordination).revoked_edges)
-                    .insert(edge);
+                Arc::make_mut(&mut self.records.revoked_edges).insert(edge);
             }
             Command::RaiseFormat(_) => {}
             Command::RecordHistoryLoss { time } => self.record_history_loss(time),

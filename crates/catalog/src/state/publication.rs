@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Change, CommitRequest, FormatVersion, Generation, GenerationSummary,
+    CatalogPath, CatalogState, Change, CommitRequest, Generation, GenerationSummary,
     MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
-    draft::Draft, extensions::Confirmation,
+    draft::Draft, records::confirmations::Confirmation,
 };
 
 /// Beyond this many open publications, the one renewed longest ago is aborted.
@@ -19,41 +19,32 @@ const MAX_PUBLICATION_COUNT_PER_AUTHOR: usize = 256;
 /// which costs a pass over its new nodes.
 const MAX_DATE_AGE: u64 = 60;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Publication {
+    pub provenance: Provenance,
+    pub phase: Phase,
+    pub quota: Option<Quota>,
     /// The draft's date.
-    date: u64,
+    pub date: u64,
+    /// Unix time in seconds, by the publisher's clock.
+    pub opened_at: u64,
+    /// Like `opened_at`.
     pub renewed_at: u64,
+    /// The durability epoch at `Begin`.
+    pub opened_in_epoch: u64,
     /// Kept so that a snapshot can rebuild `draft`.
-    batches: Vec<Arc<[Change]>>,
+    pub batches: Vec<Arc<[Change]>>,
     pub reserved_blobs: Vec<Arc<[BlobRef]>>,
-    /// `None` if the publication was opened by the `Begin` of catalog format 1.
-    #[serde(skip)]
-    pub details: Option<PublicationDetails>,
     /// `None` once the publication can no longer commit.
     #[serde(skip)]
-    draft: Option<Draft>,
+    pub draft: Option<Draft>,
     /// The size of `draft`. It is counted only under a quota.
     #[serde(skip)]
     pub staged_path_count: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct PublicationDetails {
-    provenance: Provenance,
-    opened_at: u64,
-    phase: Phase,
-    quota: Option<Quota>,
-    /// The durability epoch at `Begin`. `None` before catalog format 3.
-    #[serde(skip)]
-    pub opened_in_epoch: Option<u64>,
-    /// A snapshot must rebuild the draft by the rules under which it was staged.
-    #[serde(skip)]
-    pub is_opened_in_fifth_format: bool,
-}
-
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Phase {
+pub(super) enum Phase {
     Staging,
     /// An overlapping publication has committed.
     Conflicted,
@@ -62,16 +53,8 @@ enum Phase {
 }
 
 impl Publication {
-    fn get_provenance(&self) -> Option<&Provenance> {
-        self.details.as_ref().map(|details| &details.provenance)
-    }
-
-    fn get_phase(&self) -> Option<Phase> {
-        self.details.as_ref().map(|details| details.phase)
-    }
-
     pub fn can_commit(&self) -> bool {
-        self.draft.is_some()
+        self.phase == Phase::Staging
     }
 
     /// Returns the blob that `change` adds to `draft`, and adds its size to `path_count`.
@@ -81,7 +64,7 @@ impl Publication {
         change: &Change,
         path_count: &mut u64,
     ) -> Result<Option<BlobRef>, Rejection> {
-        match self.details.as_ref().and_then(|details| details.quota) {
+        match self.quota {
             Some(_) => draft.apply_counted_change(change, path_count),
             None => draft.apply_change(change),
         }
@@ -90,23 +73,13 @@ impl Publication {
     /// Frees all but the reservations, which a retry of the publish may need.
     fn discard_draft(&mut self, phase: Phase) {
         (self.batches, self.draft) = Default::default();
-        if let Some(details) = &mut self.details {
-            details.phase = phase;
-        }
+        self.phase = phase;
     }
 }
 
-/// `None` stands for catalog format 1, where everything conflicts. From format 3, takedowns conflict
-/// with each other, so that a delayed commit cannot undo a later one.
-fn is_conflict(
-    left: Option<&Provenance>,
-    right: Option<&Provenance>,
-    format: FormatVersion,
-) -> bool {
-    (left.zip(right)).is_none_or(|(left, right)| {
-        left.overlaps(right.prefix.as_ref())
-            || (format >= FormatVersion::THIRD && left.prefix == right.prefix)
-    })
+/// Takedowns conflict with each other, so that a delayed commit cannot undo a later one.
+fn is_conflict(left: &Provenance, right: &Provenance) -> bool {
+    left.overlaps(right.prefix.as_ref()) || left.prefix == right.prefix
 }
 
 impl CatalogState {
@@ -114,28 +87,26 @@ impl CatalogState {
     /// `GenerationNotRetained` means that the outcome is no longer known.
     pub fn get_outcome(&self, id: PublicationId) -> Option<Outcome> {
         let conflict = Err(self.describe_conflict(id));
-        match self.coordination.publications.get(&id) {
-            Some(publication) => publication.draft.is_none().then_some(conflict),
+        match self.publications.get(&id) {
+            Some(publication) => (!publication.can_commit()).then_some(conflict),
             None => (self.find_committed_generation(id))
                 .or((id.base_generation != self.generation).then_some(conflict)),
         }
     }
 
-    /// Returns `None` if `id` is not open, or was opened in catalog format 1.
+    /// Returns `None` if `id` is not open.
     pub fn get_publication_provenance(&self, id: PublicationId) -> Option<&Provenance> {
-        self.coordination.publications.get(&id)?.get_provenance()
+        Some(&self.publications.get(&id)?.provenance)
     }
 
     pub fn is_abandoned(&self, id: PublicationId) -> bool {
-        let publication = self.coordination.publications.get(&id);
-        publication.is_some_and(|publication| publication.get_phase() == Some(Phase::Abandoned))
+        let publication = self.publications.get(&id);
+        publication.is_some_and(|publication| publication.phase == Phase::Abandoned)
     }
 
     pub(super) fn iter_publications_of(&self, author: &str) -> impl Iterator<Item = &Publication> {
-        let publications = self.coordination.publications.values().map(Arc::as_ref);
-        publications.filter(move |publication| {
-            (publication.get_provenance()).is_some_and(|provenance| provenance.author == author)
-        })
+        let publications = self.publications.values().map(Arc::as_ref);
+        publications.filter(move |publication| publication.provenance.author == author)
     }
 
     fn describe_conflict(&self, id: PublicationId) -> Rejection {
@@ -151,10 +122,6 @@ impl CatalogState {
         if let Some((number, ..)) = later_commits.find(|(_, nonce, _)| *nonce == id.nonce) {
             return Some(Ok(number));
         }
-        let mut unchanged_commits = self.extensions_v3.unchanged_commits.iter();
-        if let Some((_, generation)) = unchanged_commits.find(|(nonce, _)| *nonce == id.nonce) {
-            return Some(Ok(*generation));
-        }
         let retained_count = self.iter_commits_after(id.base_generation).count() as u64;
         let skipped_count = self.count_skipped_generations(id.base_generation, self.generation);
         (retained_count + skipped_count < self.generation.saturating_sub(id.base_generation))
@@ -162,16 +129,14 @@ impl CatalogState {
     }
 
     fn copy_publication(&self, id: PublicationId) -> Result<Publication, Rejection> {
-        let publication = self.coordination.publications.get(&id);
+        let publication = self.publications.get(&id);
         Ok(Publication::clone(
             publication.ok_or(Rejection::UnknownPublication)?,
         ))
     }
 
     fn store_publication(&mut self, id: PublicationId, publication: Publication) -> Outcome {
-        Arc::make_mut(&mut self.coordination)
-            .publications
-            .insert(id, Arc::new(publication));
+        Arc::make_mut(&mut self.publications).insert(id, Arc::new(publication));
         Ok(self.generation)
     }
 
@@ -179,7 +144,7 @@ impl CatalogState {
         &mut self,
         id: PublicationId,
         time: u64,
-        provenance: Option<Provenance>,
+        provenance: Provenance,
         quota: Option<Quota>,
     ) -> Outcome {
         if let Ok(mut publication) = self.copy_publication(id) {
@@ -189,54 +154,41 @@ impl CatalogState {
         if let Some(outcome) = self.find_committed_generation(id) {
             return outcome;
         }
-        // A commit of format 1 would not update the dates behind symlinks.
-        let provenance = provenance.or_else(|| {
-            (self.format_version >= FormatVersion::SECOND).then(|| Provenance {
-                author: String::new(),
-                prefix: Some(CatalogPath::default()),
-                is_archive: false,
-            })
-        });
         if id.base_generation > self.generation
             || (self.iter_commits_after(id.base_generation)).any(|(number, _, later)| {
-                is_conflict(later, provenance.as_ref(), self.format_version)
+                later.is_none_or(|later| is_conflict(later, &provenance))
                     && !self
                         .get_confirmation(number)
-                        .is_some_and(|later| later.overlaps_partly(provenance.as_ref()))
+                        .is_some_and(|later| later.overlaps_partly(Some(&provenance)))
             })
         {
             return Err(self.describe_conflict(id));
         }
-        if let Some((provenance, quota)) = provenance.as_ref().zip(quota) {
-            self.check_generation_quota(provenance, &quota)?;
-        }
-        self.make_room_for_publication(provenance.as_ref());
+        self.make_room_for_publication(&provenance.author);
         let opened_at = time.min(MAX_CLOCK_TIME);
         let mut publication = Publication {
             date: opened_at.max(self.get_latest_date() + 1),
             renewed_at: time,
-            details: provenance.map(|provenance| PublicationDetails {
-                provenance,
-                opened_at,
-                phase: Phase::Staging,
-                quota,
-                opened_in_epoch: (self.has_third_format()).then_some(self.get_durability_epoch()),
-                is_opened_in_fifth_format: self.has_fifth_format(),
-            }),
-            ..Publication::default()
+            provenance,
+            phase: Phase::Staging,
+            quota,
+            opened_at,
+            opened_in_epoch: self.get_durability_epoch(),
+            batches: Vec::new(),
+            reserved_blobs: Vec::new(),
+            draft: None,
+            staged_path_count: 0,
         };
         publication.draft = Some(self.create_draft(&publication, None));
         self.store_publication(id, publication)
     }
 
-    fn make_room_for_publication(&mut self, provenance: Option<&Provenance>) {
-        let is_own = |(id, _): &(PublicationId, u64)| {
-            (self.get_publication_provenance(*id).zip(provenance))
-                .is_some_and(|(other, own)| other.author == own.author)
-        };
+    fn make_room_for_publication(&mut self, author: &str) {
+        let is_own =
+            |(id, _): &(PublicationId, u64)| self.publications[id].provenance.author == author;
         let mut candidates = Vec::from_iter(self.iter_publications().filter(is_own));
         if candidates.len() < MAX_PUBLICATION_COUNT_PER_AUTHOR {
-            if self.coordination.publications.len() < MAX_PUBLICATION_COUNT {
+            if self.publications.len() < MAX_PUBLICATION_COUNT {
                 return;
             }
             candidates = self.iter_publications().collect();
@@ -254,40 +206,38 @@ impl CatalogState {
         if let Some(tree) = base_tree {
             Arc::make_mut(&mut base).tree = tree;
         }
-        let time = (publication.details.as_ref()).map(|details| details.opened_at);
-        let mut draft = Draft::new(&base, publication.date, time);
-        draft.is_opened_in_fifth_format =
-            (publication.details.as_ref()).is_some_and(|details| details.is_opened_in_fifth_format);
-        draft
+        Draft::new(&base, publication.date, publication.opened_at)
     }
 
     pub(super) fn iter_base_trees(&self) -> impl Iterator<Item = (PublicationId, &Tree)> {
-        (self.coordination.publications.iter())
+        (self.publications.iter())
             .filter_map(|(id, own)| Some((*id, own.draft.as_ref()?.get_base_tree())))
     }
 
     /// Applies each publication's batches again, to its tree in `base_trees` or else to the current
-    /// one. Nothing else that they depend on has changed, or they would have conflicted.
-    pub(super) fn rebuild_drafts(
-        &mut self,
-        mut base_trees: BTreeMap<PublicationId, Tree>,
-    ) -> Result<(), Rejection> {
-        for (id, _) in Vec::from_iter(self.iter_publications()) {
-            let mut publication = self.copy_publication(id)?;
-            let phase = publication.get_phase();
-            if phase.map_or(id.base_generation == self.generation, |phase| {
-                phase == Phase::Staging
-            }) {
-                let mut draft = self.create_draft(&publication, base_trees.remove(&id));
-                let mut path_count = 0;
-                for change in publication.batches.iter().flat_map(|batch| batch.iter()) {
-                    publication.apply_change(&mut draft, change, &mut path_count)?;
+    /// one. Nothing else that they depend on has changed, or they would have conflicted. One whose
+    /// batches are rejected, as those of an earlier format can be, conflicts.
+    pub(super) fn rebuild_drafts(&mut self, mut base_trees: BTreeMap<PublicationId, Tree>) {
+        let mut publications = BTreeMap::clone(&self.publications);
+        for (id, publication) in publications.iter_mut().filter(|(_, own)| own.can_commit()) {
+            let publication = Arc::make_mut(publication);
+            let mut draft = self.create_draft(publication, base_trees.remove(id));
+            let mut path_count = 0;
+            let result = (publication.batches.iter().flat_map(|batch| batch.iter())).try_for_each(
+                |change| {
+                    publication
+                        .apply_change(&mut draft, change, &mut path_count)
+                        .map(drop)
+                },
+            );
+            match result {
+                Ok(()) => {
+                    (publication.draft, publication.staged_path_count) = (Some(draft), path_count)
                 }
-                (publication.draft, publication.staged_path_count) = (Some(draft), path_count);
-                self.store_publication(id, publication)?;
+                Err(_) => publication.discard_draft(Phase::Conflicted),
             }
         }
-        Ok(())
+        self.publications = Arc::new(publications);
     }
 
     pub(super) fn stage_batch(
@@ -306,29 +256,21 @@ impl CatalogState {
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
         let (mut blobs, mut path_count) = (Vec::new(), 0);
-        let is_archive = (publication.get_provenance()).is_some_and(|own| own.is_archive);
+        let is_archive = publication.provenance.is_archive;
         let mut removed_count = 0;
         for change in changes.iter() {
-            let result = (change.check_scope(publication.get_provenance()))
-                .and_then(|()| match self.has_third_format() {
-                    true => draft.check_change(change, is_archive, &mut removed_count),
-                    false => Ok(()),
-                })
-                .and_then(|()| match self.has_fourth_format() {
-                    true => draft.check_immutability(change, is_archive),
-                    false => Ok(()),
-                })
+            let result = (change.check_scope(&publication.provenance))
+                .and_then(|()| draft.check_change(change, is_archive, &mut removed_count))
+                .and_then(|()| draft.check_immutability(change, is_archive))
                 .and_then(|()| publication.apply_change(&mut draft, change, &mut path_count));
             // The publisher cannot continue, and may never send its `Abort`.
-            if result.is_err() && publication.details.is_some() {
+            if result.is_err() {
                 self.abort_publication(id);
             }
             blobs.extend(result?.filter(|blob| !self.site.takedowns.contains(blob)));
         }
-        if let Some(details) = &publication.details
-            && let Some(quota) = &details.quota
-        {
-            self.check_staging_quota(&details.provenance.author, quota, path_count)
+        if let Some(quota) = &publication.quota {
+            self.check_staging_quota(&publication.provenance.author, quota, path_count)
                 .inspect_err(|_| self.abort_publication(id))?;
         }
         publication.staged_path_count += path_count;
@@ -345,9 +287,9 @@ impl CatalogState {
         id: PublicationId,
         counted_epoch: u64,
     ) -> Result<(), Rejection> {
-        let publication = self.coordination.publications.get(&id);
+        let publication = self.publications.get(&id);
         let current_epoch = self.get_durability_epoch();
-        let opened_in_epoch = publication.and_then(|own| own.details.as_ref()?.opened_in_epoch);
+        let opened_in_epoch = publication.map(|own| own.opened_in_epoch);
         (opened_in_epoch.unwrap_or(current_epoch)..=current_epoch)
             .contains(&counted_epoch)
             .then_some(())
@@ -360,16 +302,16 @@ impl CatalogState {
     fn close_publication(
         &mut self,
         id: PublicationId,
-        provenance: Option<&Provenance>,
+        provenance: &Provenance,
         confirmation: Option<&Confirmation>,
     ) {
         self.release_abandoned_publications(provenance);
-        let publications = &mut Arc::make_mut(&mut self.coordination).publications;
+        let publications = Arc::make_mut(&mut self.publications);
         publications.remove(&id);
         for other in publications.values_mut() {
             if other.draft.is_some()
-                && is_conflict(other.get_provenance(), provenance, self.format_version)
-                && !confirmation.is_some_and(|own| own.overlaps_partly(other.get_provenance()))
+                && is_conflict(&other.provenance, provenance)
+                && !confirmation.is_some_and(|own| own.overlaps_partly(Some(&other.provenance)))
             {
                 Arc::make_mut(other).discard_draft(Phase::Conflicted);
             }
@@ -378,10 +320,10 @@ impl CatalogState {
 
     /// Makes the publications conflict whose commits would have been checked against `expired`.
     pub(super) fn discard_drafts_before(&mut self, expired: &Confirmation) {
-        for (id, other) in &mut Arc::make_mut(&mut self.coordination).publications {
+        for (id, other) in Arc::make_mut(&mut self.publications) {
             if other.draft.is_some()
                 && id.base_generation < expired.number
-                && expired.overlaps_partly(other.get_provenance())
+                && expired.overlaps_partly(Some(&other.provenance))
             {
                 Arc::make_mut(other).discard_draft(Phase::Conflicted);
             }
@@ -402,53 +344,39 @@ impl CatalogState {
         }
         self.check_durability_epoch(id, durability_epoch)?;
         let mut publication = self.copy_publication(id)?;
-        let provenance = publication.get_provenance().cloned();
-        let prefix = (provenance.as_ref()).and_then(|provenance| provenance.prefix.as_ref());
+        let provenance = publication.provenance.clone();
+        let prefix = provenance.prefix.as_ref();
         let staged_count = publication.batches.len();
         if batch_count != staged_count {
             return Err(Rejection::BatchMismatch { staged_count });
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
-        if self.may_undo_confirmation(id.base_generation, provenance.as_ref(), &draft) {
+        if self.may_undo_confirmation(id.base_generation, Some(&provenance), &draft) {
             publication.discard_draft(Phase::Conflicted);
             self.store_publication(id, publication)?;
             return Err(self.describe_conflict(id));
         }
-        if self.has_sixth_format() && self.extensions_v6.first_commit_date.is_none() {
-            self.extensions_v6.first_commit_date =
+        if self.records.settings.first_commit_date.is_none() {
+            self.records.settings.first_commit_date =
                 Some(time.min(MAX_CLOCK_TIME).max(self.get_latest_date()));
         }
-        if self.has_third_format() {
-            if !draft.differs_from(&self.site, prefix) {
-                let confirmation = (self.has_fifth_format()).then(|| {
-                    self.append_confirmation(id.nonce, provenance.clone(), &publication.batches)
-                });
-                self.close_publication(id, provenance.as_ref(), confirmation.as_deref());
-                if let Some(confirmation) = confirmation {
-                    return Ok(confirmation.number);
-                }
-                if self.has_fourth_format() {
-                    return Ok(self.append_generation(id, provenance, time, description, 0));
-                }
-                let commits = Arc::make_mut(&mut self.extensions_v3.unchanged_commits);
-                commits.push_front((id.nonce, self.generation));
-                commits.truncate(MAX_PUBLICATION_COUNT);
-                return Ok(self.generation);
-            }
-            if let Some(prefix) = prefix {
-                let granted_prefix = limits.granted_prefix.as_ref().unwrap_or(prefix);
-                draft.check_prefix_counts(&self.site, prefix, granted_prefix)?;
-            }
-            if self.get_latest_date() >= limits.max_date {
-                return Err(Rejection::DateLimitReached);
-            }
+        if !draft.differs_from(&self.site, prefix) {
+            let confirmation =
+                self.append_confirmation(id.nonce, Some(provenance.clone()), &publication.batches);
+            self.close_publication(id, &provenance, Some(&confirmation));
+            return Ok(confirmation.number);
         }
-        self.close_publication(id, provenance.as_ref(), None);
+        if let Some(prefix) = prefix {
+            let granted_prefix = limits.granted_prefix.as_ref().unwrap_or(prefix);
+            draft.check_prefix_counts(&self.site, prefix, granted_prefix)?;
+        }
+        if self.get_latest_date() >= limits.max_date {
+            return Err(Rejection::DateLimitReached);
+        }
+        self.close_publication(id, &provenance, None);
         // The others have not reserved the blob that is no longer taken down.
         if draft.lifts_takedown() {
-            let others = Arc::make_mut(&mut self.coordination)
-                .publications
-                .values_mut();
+            let others = Arc::make_mut(&mut self.publications).values_mut();
             for other in others.filter(|other| other.draft.is_some()) {
                 Arc::make_mut(other).discard_draft(Phase::Conflicted);
             }
@@ -459,19 +387,14 @@ impl CatalogState {
         } else {
             0
         };
-        if self.has_fifth_format() {
-            draft.start_expiry_delays(time);
-            self.update_lifted_blobs(draft.get_takedowns());
-            let author = provenance.as_ref().map_or("", |own| &own.author);
-            self.add_history_usage(author, draft.history_usage);
-        }
-        let (format, previous_date) = (self.format_version, self.get_latest_date());
-        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, &limits, format));
-        if self.has_fifth_format() {
-            // `time` errs late, and `max_date` early.
-            let earliest_time = time.min(limits.max_date.saturating_sub(MAX_DATE_LEAD));
-            self.record_date_lead(previous_date, earliest_time);
-        }
+        draft.start_expiry_delays(time);
+        self.update_lifted_blobs(draft.get_takedowns());
+        self.add_history_usage(&provenance.author, draft.history_usage);
+        let previous_date = self.get_latest_date();
+        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, &limits));
+        // `time` errs late, and `max_date` early.
+        let earliest_time = time.min(limits.max_date.saturating_sub(MAX_DATE_LEAD));
+        self.record_date_lead(previous_date, earliest_time);
         let change_count = (publication.batches.iter()).map(|batch| batch.len() as u64);
         self.append_generation(id, provenance, time, description, change_count.sum());
         self.record_private_paths(&publication.batches);
@@ -482,7 +405,7 @@ impl CatalogState {
     fn append_generation(
         &mut self,
         id: PublicationId,
-        provenance: Option<Provenance>,
+        provenance: Provenance,
         time: u64,
         description: String,
         change_count: u64,
@@ -497,7 +420,7 @@ impl CatalogState {
                 totals: self.get_totals(),
             },
             nonce: id.nonce,
-            provenance,
+            provenance: Some(provenance),
             tree: self.site.tree.clone(),
             retained_prefix: CatalogPath::default(),
         };
@@ -508,32 +431,27 @@ impl CatalogState {
     /// Only the latest abandoned publication of an archive keeps its reservations.
     pub(super) fn abandon_publication(&mut self, id: PublicationId) -> Outcome {
         let mut publication = self.copy_publication(id)?;
-        if publication.details.is_none() || self.is_abandoned(id) {
+        if self.is_abandoned(id) {
             return Ok(self.generation);
         }
         self.abort_publication(id);
-        self.release_abandoned_publications(publication.get_provenance());
+        self.release_abandoned_publications(&publication.provenance);
         publication.discard_draft(Phase::Abandoned);
         self.store_publication(id, publication)
     }
 
     /// Aborts the abandoned publications of which `successor` is a retry.
-    fn release_abandoned_publications(&mut self, successor: Option<&Provenance>) {
-        let publications = &mut Arc::make_mut(&mut self.coordination).publications;
+    fn release_abandoned_publications(&mut self, successor: &Provenance) {
+        let publications = Arc::make_mut(&mut self.publications);
         publications.retain(|_, publication| {
-            publication.get_phase() != Some(Phase::Abandoned)
-                || publication.get_provenance() != successor
+            publication.phase != Phase::Abandoned || publication.provenance != *successor
         });
     }
 
     pub(super) fn abort_publication(&mut self, id: PublicationId) {
-        let coordination = Arc::make_mut(&mut self.coordination);
-        let publication = coordination.publications.remove(&id);
         // A delayed `Begin` could reopen the publication after its blobs were collected.
-        if publication
-            .is_some_and(|publication| publication.draft.is_some() || publication.details.is_some())
-        {
-            coordination.durability_epoch += 1;
+        if Arc::make_mut(&mut self.publications).remove(&id).is_some() {
+            self.records.durability_epoch += 1;
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogState, Provenance, Rejection};
+use super::{CatalogState, Rejection};
 
 /// A reserved blob takes about this fraction of the memory of a staged path.
 const RESERVED_BLOBS_PER_PATH: u64 = 8;
@@ -30,32 +30,6 @@ impl Quota {
 }
 
 impl CatalogState {
-    /// Fails unless `provenance`'s author may open another publication.
-    pub(super) fn check_generation_quota(
-        &self,
-        provenance: &Provenance,
-        quota: &Quota,
-    ) -> Result<(), Rejection> {
-        let author = &provenance.author;
-        let recent_generations = self.iter_generations().filter(|summary| {
-            summary.published_at >= quota.counted_since
-                && (self.get_provenance(summary.generation))
-                    .is_some_and(|own| own.author == *author)
-        });
-        let open_publications = self
-            .iter_publications_of(author)
-            .filter(|publication| publication.can_commit());
-        let count = (recent_generations.count() + open_publications.count()) as u64;
-        if count < quota.max_recent_generations {
-            return Ok(());
-        }
-        Err(Rejection::Refused(format!(
-            "publisher {author} has made or begun {count} generations within \
-             publishing.minimum_retention, which is its share of publishing.max_generations; \
-             publish later, or raise max_generations on the origins"
-        )))
-    }
-
     /// Fails if `author`'s open publications and `added_count` more paths exceed `quota`.
     pub(super) fn check_staging_quota(
         &self,

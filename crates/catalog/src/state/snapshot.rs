@@ -1,88 +1,33 @@
-//! Snapshot format: a version, then length-prefixed batches of postcard records.
+//! Snapshot format: a version, then the parts of the state in a fixed order, in [batches](super::batches).
 //!
-//! Each generation is stored as its difference from the previous one, so a loaded state shares
-//! memory between generations as the saved one did. From format 4, the drafts' base trees follow
-//! in the same way, unless they equal the current tree.
+//! Each tree but the current one is stored as its difference from a similar one, so a loaded state
+//! shares memory between trees as the saved one did.
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io::{self, Read, Write},
     ops::ControlFlow,
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
-use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Coordination, Entry, Extensions, ExtensionsV3, ExtensionsV4,
-    ExtensionsV5, ExtensionsV6, FormatVersion, Generation, Provenance, PublicationId, Tree,
+    CatalogPath, CatalogState, Entry, FormatVersion, FrozenState, Generation, Tree,
+    batches::{BatchReader, BatchWriter, describe_invalid_data, read_integer},
     history::{FormerContent, SymlinkTargets},
-    prefix_set::PrefixSet,
-    publication::PublicationDetails,
-    symlink_dates::SymlinkDate,
+    site::Site,
+    symlink_dates::SymlinkDates,
     tree::{Kind, Node},
 };
 
-const BATCH_SIZE: usize = 256 * 1024;
-
-/// The variants after `End` need format 2, those after `Extensions` format 3, those after
-/// `Holds` format 4, those after `ExtensionsV4` format 5, and `ExtensionsV6` format 6. `BaseTree` needs
-/// format 4.
+/// The path is the first `shared_length` bytes of the previous path, then `suffix`.
 #[derive(Serialize, Deserialize)]
-enum Record<'a> {
-    /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
-    Node {
-        shared_length: usize,
-        suffix: &'a [u8],
-        node: Option<StoredNode>,
-    },
-    Generation {
-        generation: Generation,
-        modified: u64,
-    },
-    FormerContent([u8; 8], [u8; 8]),
-    SymlinkTargets(CatalogPath, Vec<Box<[u8]>>),
-    End {
-        immutable_prefixes: PrefixSet,
-        coordination: Arc<Coordination>,
-    },
-    /// Applies to the next `Node`.
-    NodeDetails {
-        date: u64,
-        sha256: Option<[u8; 32]>,
-    },
-    /// Applies to the next `Generation`.
-    Provenance(Provenance),
-    DatedFormerContent([u8; 8], [u8; 8], u64),
-    /// Starts the dates of one symlink, which `SymlinkDate` records follow.
-    SymlinkDates(CatalogPath),
-    SymlinkDate(&'a [u8], SymlinkDate),
-    /// Applies to a publication in `End`.
-    PublicationDetails(PublicationId, PublicationDetails),
-    Site {
-        min_date: u64,
-        takedowns: Arc<BTreeSet<BlobRef>>,
-        takedowns_changed_at: u64,
-    },
-    Extensions(Box<Extensions>),
-    ExtensionsV3(Box<ExtensionsV3>),
-    /// Applies to the next `Generation`.
-    RetainedPrefix(CatalogPath),
-    /// Applies to the previous `PublicationDetails`.
-    OpenedInEpoch(u64),
-    Holds(PrefixSet),
-    ExtensionsV4(Box<ExtensionsV4>),
-    ExtensionsV5(Box<ExtensionsV5>),
-    /// Applies to the previous `PublicationDetails`.
-    OpenedInFifthFormat,
-    ExtensionsV6(Box<ExtensionsV6>),
-    /// Like `Generation`, for the tree from which the draft of publication `id` started.
-    BaseTree {
-        id: PublicationId,
-        modified: u64,
-    },
+struct Difference<'a> {
+    shared_length: usize,
+    suffix: &'a [u8],
+    node: Option<StoredNode>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,333 +35,224 @@ struct StoredNode {
     entry: Entry,
     created: u64,
     modified_after_creation: u64,
+    date: u64,
+    sha256: Option<[u8; 32]>,
 }
 
-/// What earlier records have said about later ones.
-#[derive(Default)]
-struct LoadContext {
-    /// The result of all `Node` records so far.
-    tree: Tree,
-    base_trees: BTreeMap<PublicationId, Tree>,
-    path: Vec<u8>,
-    node_details: (u64, Option<[u8; 32]>),
-    provenance: Option<Provenance>,
-    retained_prefix: CatalogPath,
-    symlink_path: CatalogPath,
-    publication_details: Vec<(PublicationId, PublicationDetails)>,
-}
-
-struct RecordWriter<W> {
-    output: W,
-    batch: Vec<u8>,
-}
-
-impl<W: Write> RecordWriter<W> {
-    fn write_record(&mut self, record: &Record) -> io::Result<()> {
-        postcard::to_extend(record, &mut self.batch).map_err(describe_invalid_data)?;
-        if self.batch.len() >= BATCH_SIZE || matches!(record, Record::End { .. }) {
-            self.output
-                .write_all(&(self.batch.len() as u64).to_le_bytes())?;
-            self.output.write_all(&self.batch)?;
-            self.batch.clear();
+impl StoredNode {
+    fn from_node(node: &Node) -> Self {
+        Self {
+            entry: node.to_entry(),
+            created: node.created,
+            modified_after_creation: node.get_modified().wrapping_sub(node.created),
+            date: node.date,
+            sha256: node.get_sha256(),
         }
-        Ok(())
     }
 
-    fn write_differences(&mut self, old: &Tree, new: &Tree) -> io::Result<()> {
+    /// A directory keeps the children that `tree` has at `path`.
+    fn into_node(self, tree: &Tree, path: &[u8]) -> Node {
+        let mut node = Node::new(self.entry, self.created);
+        (node.date, node.sha256) = (self.date, self.sha256.unwrap_or_default());
+        if let Kind::Directory(directory, _) = &mut node.kind {
+            if let Some(existing) = tree.0.get_node(path).and_then(Node::as_directory) {
+                *directory = existing.clone();
+            }
+            Arc::make_mut(directory).modified =
+                self.created.wrapping_add(self.modified_after_creation);
+        }
+        node
+    }
+}
+
+impl<W: Write> BatchWriter<W> {
+    pub(super) fn write_tree(&mut self, tree: &Tree, base: &Tree) -> io::Result<()> {
         let mut previous_path = Vec::new();
-        let result = new
-            .0
-            .visit_differences(&old.0, &mut Vec::new(), &[], &mut |path, _, node| {
-                let shared_length = path
-                    .iter()
-                    .zip(&previous_path)
-                    .take_while(|(left, right)| left == right)
-                    .count();
-                path.clone_into(&mut previous_path);
-                let details = node.map(|node| (node.date, node.get_sha256()));
-                let details = (details.filter(|details| *details != (0, None)))
-                    .map(|(date, sha256)| Record::NodeDetails { date, sha256 });
-                let node = node.map(|node| StoredNode {
-                    entry: node.to_entry(),
-                    created: node.created,
-                    modified_after_creation: node.get_modified() - node.created,
-                });
-                let record = Record::Node {
-                    shared_length,
-                    suffix: &path[shared_length..],
-                    node,
-                };
-                (details.iter().chain([&record]))
-                    .try_for_each(|record| self.write_record(record))
-                    .map_or_else(ControlFlow::Break, ControlFlow::Continue)
-            });
-        result.break_value().map_or(Ok(()), Err)
+        let mut write_difference = |path: &[u8], _: Option<&Node>, node: Option<&Node>| {
+            let pairs = path.iter().zip(&previous_path);
+            let shared_length = pairs.take_while(|(left, right)| left == right).count();
+            path.clone_into(&mut previous_path);
+            let difference = Difference {
+                shared_length,
+                suffix: &path[shared_length..],
+                node: node.map(StoredNode::from_node),
+            };
+            (self.write_value(&Some(difference)))
+                .map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        };
+        let result =
+            (tree.0).visit_differences(&base.0, &mut Vec::new(), &[], &mut write_difference);
+        result.break_value().map_or(Ok(()), Err)?;
+        self.write_value(&None::<Difference>)?;
+        self.write_value(&tree.0.modified)
+    }
+
+    fn write_site(&mut self, site: &Site) -> io::Result<()> {
+        let Site {
+            tree,
+            former_contents,
+            symlink_targets,
+            symlink_dates,
+            immutable_prefixes,
+            holds,
+            takedowns,
+            takedowns_changed_at,
+            settings_changed_at,
+            min_date,
+        } = site;
+        self.write_tree(tree, &Tree::default())?;
+        self.write_value(&(immutable_prefixes, holds, takedowns))?;
+        self.write_value(&(takedowns_changed_at, settings_changed_at, min_date))?;
+        // Hashes are random, so their variable-length encoding would be longer.
+        self.write_items(former_contents.iter().map(|(path_hash, former)| {
+            let hashes = [*path_hash, former.fingerprint].map(u64::to_le_bytes);
+            (hashes, former.date)
+        }))?;
+        for (path, targets) in symlink_targets.iter() {
+            self.write_value(&Some(path))?;
+            self.write_items(targets.iter().map(|(target, ())| target))?;
+        }
+        self.write_value(&None::<CatalogPath>)?;
+        for (path, dates) in symlink_dates.iter() {
+            self.write_value(&Some(path))?;
+            self.write_items(dates.iter())?;
+        }
+        self.write_value(&None::<CatalogPath>)
     }
 }
 
-fn describe_invalid_data(cause: impl std::fmt::Display) -> io::Error {
-    io::Error::new(
-        io::ErrorKind::InvalidData,
-        format!("catalog snapshot: {cause}"),
-    )
-}
+impl<R: Read> BatchReader<R> {
+    pub(super) fn read_tree(&mut self, base: &Tree) -> io::Result<Tree> {
+        let (mut tree, mut path) = (base.clone(), Vec::new());
+        while let Some(difference) = self.read_value::<Option<Difference>>()? {
+            path.truncate(difference.shared_length);
+            path.extend_from_slice(difference.suffix);
+            let node = (difference.node).map(|stored| stored.into_node(&tree, &path));
+            (Arc::make_mut(&mut tree.0).set_node(&path, node, 0))
+                .ok_or_else(|| describe_invalid_data("a parent of a path is not a directory"))?;
+        }
+        let modified = self.read_value()?;
+        if tree.0.modified != modified {
+            Arc::make_mut(&mut tree.0).modified = modified;
+        }
+        Ok(tree)
+    }
 
-fn read_integer(input: &mut impl Read) -> io::Result<u64> {
-    let mut bytes = [0; 8];
-    input.read_exact(&mut bytes)?;
-    Ok(u64::from_le_bytes(bytes))
+    fn read_site(&mut self) -> io::Result<Site> {
+        let mut site = Site {
+            tree: self.read_tree(&Tree::default())?,
+            ..Site::default()
+        };
+        (site.immutable_prefixes, site.holds, site.takedowns) = self.read_value()?;
+        (
+            site.takedowns_changed_at,
+            site.settings_changed_at,
+            site.min_date,
+        ) = self.read_value()?;
+        let former_contents = Arc::make_mut(&mut site.former_contents);
+        self.read_items(|_, (hashes, date): ([[u8; 8]; 2], u64)| {
+            let [path_hash, fingerprint] = hashes.map(u64::from_le_bytes);
+            former_contents.insert(path_hash, FormerContent { fingerprint, date });
+            Ok(())
+        })?;
+        while let Some(path) = self.read_value()? {
+            let mut targets = SymlinkTargets::default();
+            while let Some(target) = self.read_value()? {
+                Arc::make_mut(&mut targets).insert(target, ());
+            }
+            Arc::make_mut(&mut site.symlink_targets).insert(path, targets);
+        }
+        while let Some(path) = self.read_value()? {
+            let mut dates = SymlinkDates::default();
+            while let Some((suffix, date)) = self.read_value()? {
+                dates.insert(suffix, date);
+            }
+            Arc::make_mut(&mut site.symlink_dates).insert(path, Arc::new(dates));
+        }
+        Ok(site)
+    }
 }
 
 impl CatalogState {
+    /// Writes the snapshot in the state's own format.
     pub fn write_snapshot(&self, mut output: impl Write) -> io::Result<()> {
-        output.write_all(&self.format_version.0.to_le_bytes())?;
-        let mut writer = RecordWriter {
-            output,
-            batch: Vec::new(),
-        };
-        let mut previous = &Tree::default();
-        for (_, retained) in self.generations.iter() {
-            writer.write_differences(previous, &retained.tree)?;
-            previous = &retained.tree;
-            if let Some(provenance) = &retained.provenance {
-                writer.write_record(&Record::Provenance(provenance.clone()))?;
-            }
-            if !retained.retained_prefix.is_root() {
-                writer.write_record(&Record::RetainedPrefix(retained.retained_prefix.clone()))?;
-            }
-            writer.write_record(&Record::Generation {
-                generation: Generation::clone(retained),
-                modified: retained.tree.0.modified,
-            })?;
+        if let Some(frozen) = &self.frozen {
+            return frozen.write_snapshot(output);
         }
-        let base_trees = self.iter_base_trees().filter(|_| self.has_fourth_format());
-        let mut base_trees = Vec::from_iter(base_trees.filter(|(_, tree)| {
-            (tree
-                .0
-                .visit_differences(&self.site.tree.0, &mut Vec::new(), &[], &mut |_, _, _| {
-                    ControlFlow::Break(())
-                }))
-            .is_break()
-        }));
+        output.write_all(&FormatVersion::LATEST.0.to_le_bytes())?;
+        let mut writer = BatchWriter::new(output);
+        writer.write_value(&(self.generation, &self.records, &self.publications))?;
+        writer.write_site(&self.site)?;
+        let mut previous = &self.site.tree;
+        for (_, retained) in Vec::from_iter(self.generations.iter()).into_iter().rev() {
+            writer.write_value(&Some((
+                retained,
+                &retained.provenance,
+                &retained.retained_prefix,
+            )))?;
+            writer.write_tree(&retained.tree, previous)?;
+            previous = &retained.tree;
+        }
+        writer.write_value(&None::<()>)?;
+        let mut base_trees = Vec::from_iter(self.iter_base_trees());
         // Newest first, so that each commit's changes are written once.
         base_trees.sort_by_key(|(_, tree)| Reverse(tree.0.modified));
+        previous = &self.site.tree;
         for (id, tree) in base_trees {
-            writer.write_differences(previous, tree)?;
+            writer.write_value(&Some(id))?;
+            writer.write_tree(tree, previous)?;
             previous = tree;
-            let modified = tree.0.modified;
-            writer.write_record(&Record::BaseTree { id, modified })?;
         }
-        for (path_hash, former) in self.site.former_contents.iter() {
-            let [path_hash, fingerprint] = [*path_hash, former.fingerprint].map(u64::to_le_bytes);
-            writer.write_record(&match former.date {
-                0 => Record::FormerContent(path_hash, fingerprint),
-                date => Record::DatedFormerContent(path_hash, fingerprint, date),
-            })?;
-        }
-        for (path, dates) in self.site.symlink_dates.iter() {
-            writer.write_record(&Record::SymlinkDates(path.clone()))?;
-            for (suffix, date) in dates.iter() {
-                writer.write_record(&Record::SymlinkDate(suffix, *date))?;
-            }
-        }
-        for (id, publication) in &self.coordination.publications {
-            if let Some(details) = &publication.details {
-                writer.write_record(&Record::PublicationDetails(*id, details.clone()))?;
-                if let Some(epoch) = details.opened_in_epoch {
-                    writer.write_record(&Record::OpenedInEpoch(epoch))?;
-                }
-                if details.is_opened_in_fifth_format {
-                    writer.write_record(&Record::OpenedInFifthFormat)?;
-                }
-            }
-        }
-        for (path, targets) in self.site.symlink_targets.iter() {
-            let targets = targets.iter().map(|(target, ())| target.clone()).collect();
-            writer.write_record(&Record::SymlinkTargets(path.clone(), targets))?;
-        }
-        if self.format_version >= FormatVersion::SECOND {
-            writer.write_record(&Record::Site {
-                min_date: self.site.min_date,
-                takedowns: self.site.takedowns.clone(),
-                takedowns_changed_at: self.site.takedowns_changed_at,
-            })?;
-            writer.write_record(&Record::Extensions(self.extensions.clone().into()))?;
-        }
-        if self.has_third_format() {
-            writer.write_record(&Record::Holds(self.site.holds.clone()))?;
-            writer.write_record(&Record::ExtensionsV3(self.extensions_v3.clone().into()))?;
-        }
-        if self.has_fourth_format() {
-            writer.write_record(&Record::ExtensionsV4(self.extensions_v4.clone().into()))?;
-        }
-        if self.has_fifth_format() {
-            writer.write_record(&Record::ExtensionsV5(self.extensions_v5.clone().into()))?;
-        }
-        if self.has_sixth_format() {
-            writer.write_record(&Record::ExtensionsV6(self.extensions_v6.clone().into()))?;
-        }
-        writer.write_record(&Record::End {
-            immutable_prefixes: self.site.immutable_prefixes.clone(),
-            coordination: self.coordination.clone(),
-        })?;
-        writer.output.flush()
+        writer.write_value(&None::<()>)?;
+        writer.finish()
     }
 
     /// Reads exactly the bytes that `write_snapshot` wrote. The caller verifies their integrity.
     pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
         let version = FormatVersion(read_integer(&mut input)?);
-        if !(FormatVersion::FIRST..=FormatVersion::LATEST).contains(&version) {
+        if (FormatVersion::FIRST..FormatVersion::SEVENTH).contains(&version) {
+            return Ok(Self::from_frozen(
+                FrozenState::read_snapshot(version, input)?.into(),
+            ));
+        }
+        if version != FormatVersion::LATEST {
             return Err(describe_invalid_data(format_args!(
                 "format version {version} is unknown; this build reads up to version {}",
                 FormatVersion::LATEST
             )));
         }
-        let (mut state, mut batch) = (Self::default(), Vec::new());
-        let mut context = LoadContext::default();
-        state.format_version = version;
-        loop {
-            let block_size = read_integer(&mut input)?;
-            batch.clear();
-            input.by_ref().take(block_size).read_to_end(&mut batch)?;
-            let mut remaining = &batch[..];
-            while !remaining.is_empty() {
-                let record;
-                (record, remaining) =
-                    postcard::take_from_bytes(remaining).map_err(describe_invalid_data)?;
-                let is_last = matches!(record, Record::End { .. });
-                state
-                    .load_record(record, &mut context)
-                    .ok_or_else(|| describe_invalid_data("inconsistent record"))?;
-                if is_last {
-                    return Ok(state);
-                }
-            }
-        }
-    }
-
-    fn load_record(&mut self, record: Record, context: &mut LoadContext) -> Option<()> {
-        let (site, path) = (Arc::make_mut(&mut self.site), &mut context.path);
-        match record {
-            Record::Node {
-                shared_length,
-                suffix,
-                node,
-            } => {
-                path.truncate(shared_length);
-                path.extend_from_slice(suffix);
-                let node = node.map(|stored| {
-                    let mut node = Node::new(stored.entry, stored.created);
-                    let (date, sha256) = std::mem::take(&mut context.node_details);
-                    (node.date, node.sha256) = (date, sha256.unwrap_or_default());
-                    if let Kind::Directory(directory, _) = &mut node.kind {
-                        if let Some(existing) =
-                            context.tree.0.get_node(path).and_then(Node::as_directory)
-                        {
-                            *directory = existing.clone();
-                        }
-                        Arc::make_mut(directory).modified = stored
-                            .created
-                            .saturating_add(stored.modified_after_creation);
-                    }
-                    node
-                });
-                Arc::make_mut(&mut context.tree.0).set_node(path, node, 0)?;
-            }
-            Record::Generation {
-                mut generation,
-                modified,
-            } => {
-                Arc::make_mut(&mut context.tree.0).modified = modified;
-                site.tree = context.tree.clone();
-                generation.provenance = context.provenance.take();
-                generation.retained_prefix = std::mem::take(&mut context.retained_prefix);
-                generation.tree = site.tree.clone();
-                self.generation = generation.summary.generation;
-                Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(generation));
-            }
-            Record::BaseTree { id, modified } => {
-                Arc::make_mut(&mut context.tree.0).modified = modified;
-                context.base_trees.insert(id, context.tree.clone());
-            }
-            Record::FormerContent(path_hash, fingerprint) => {
-                self.load_record(
-                    Record::DatedFormerContent(path_hash, fingerprint, 0),
-                    context,
-                )?;
-            }
-            Record::DatedFormerContent(path_hash, fingerprint, date) => {
-                let [path_hash, fingerprint] = [path_hash, fingerprint].map(u64::from_le_bytes);
-                Arc::make_mut(&mut site.former_contents)
-                    .insert(path_hash, FormerContent { fingerprint, date });
-            }
-            Record::SymlinkTargets(path, stored_targets) => {
-                let mut targets = SymlinkTargets::default();
-                for target in stored_targets {
-                    Arc::make_mut(&mut targets).insert(target, ());
-                }
-                Arc::make_mut(&mut site.symlink_targets).insert(path, targets);
-            }
-            Record::NodeDetails { date, sha256 } => context.node_details = (date, sha256),
-            Record::Provenance(provenance) => context.provenance = Some(provenance),
-            Record::SymlinkDates(path) => {
-                Arc::make_mut(&mut site.symlink_dates).insert(path.clone(), Arc::default());
-                context.symlink_path = path;
-            }
-            Record::SymlinkDate(suffix, date) => {
-                let dates =
-                    Arc::make_mut(&mut site.symlink_dates).get_mut(&context.symlink_path)?;
-                Arc::make_mut(dates).insert(suffix.into(), date);
-            }
-            Record::PublicationDetails(id, details) => {
-                context.publication_details.push((id, details))
-            }
-            Record::Site {
-                min_date,
-                takedowns,
-                takedowns_changed_at,
-            } => {
-                (site.min_date, site.takedowns) = (min_date, takedowns);
-                site.takedowns_changed_at = takedowns_changed_at;
-            }
-            Record::Extensions(extensions) => self.extensions = *extensions,
-            Record::ExtensionsV3(extensions) => {
-                self.extensions_v3 = *extensions;
-                Arc::make_mut(&mut self.site).settings_changed_at = self.get_settings_date();
-            }
-            Record::RetainedPrefix(prefix) => context.retained_prefix = prefix,
-            Record::OpenedInEpoch(epoch) => {
-                context.publication_details.last_mut()?.1.opened_in_epoch = Some(epoch)
-            }
-            Record::OpenedInFifthFormat => {
-                context
-                    .publication_details
-                    .last_mut()?
-                    .1
-                    .is_opened_in_fifth_format = true
-            }
-            Record::Holds(holds) => site.holds = holds,
-            Record::ExtensionsV4(extensions) => self.extensions_v4 = *extensions,
-            Record::ExtensionsV5(extensions) => {
-                self.extensions_v5 = *extensions;
-                let last = self.iter_confirmations_after(self.generation).next_back();
-                self.generation = last.map_or(self.generation, |last| last.number);
-            }
-            Record::ExtensionsV6(extensions) => self.extensions_v6 = *extensions,
-            Record::End {
-                immutable_prefixes,
-                coordination,
-            } => {
-                site.immutable_prefixes = immutable_prefixes;
-                self.coordination = coordination;
-                let publications = &mut Arc::make_mut(&mut self.coordination).publications;
-                for (id, details) in context.publication_details.drain(..) {
-                    Arc::make_mut(publications.get_mut(&id)?).details = Some(details);
-                }
-                self.rebuild_drafts(std::mem::take(&mut context.base_trees))
-                    .ok()?;
-            }
-        }
-        Some(())
+        let mut reader = BatchReader::new(input);
+        let (generation, records, publications) = reader.read_value()?;
+        let mut state = Self {
+            generation,
+            site: Arc::new(reader.read_site()?),
+            generations: Arc::default(),
+            publications,
+            records,
+            frozen: None,
+        };
+        let mut previous = state.site.tree.clone();
+        reader.read_items(
+            |reader, (retained, provenance, retained_prefix): (Generation, _, _)| {
+                previous = reader.read_tree(&previous)?;
+                let retained = Generation {
+                    provenance,
+                    retained_prefix,
+                    tree: previous.clone(),
+                    ..retained
+                };
+                Arc::make_mut(&mut state.generations)
+                    .insert(retained.summary.generation, Arc::new(retained));
+                Ok(())
+            },
+        )?;
+        let (mut previous, mut base_trees) = (state.site.tree.clone(), BTreeMap::new());
+        reader.read_items(|reader, id| {
+            previous = reader.read_tree(&previous)?;
+            base_trees.insert(id, previous.clone());
+            Ok(())
+        })?;
+        state.rebuild_drafts(base_trees);
+        Ok(state)
     }
 }

@@ -85,15 +85,8 @@ impl Applied {
                 if !self.catalog.get_read_groups().skips(&command) {
                     self.unchanged_from_index = entry.log_id.index + 1;
                     let catalog = Arc::make_mut(&mut self.catalog);
-                    let had_fifth_format = catalog.has_fifth_format();
-                    let outcome = catalog.apply(command);
-                    if catalog.has_fifth_format() && !had_fifth_format {
-                        catalog.discard_requests_after((
-                            entry.log_id.leader_id.term,
-                            entry.log_id.index,
-                        ));
-                    }
-                    return Ok(Some(outcome));
+                    let position = (entry.log_id.leader_id.term, entry.log_id.index);
+                    return Ok(Some(catalog.apply_entry(command, position)));
                 }
             }
             EntryPayload::Membership(membership) => {

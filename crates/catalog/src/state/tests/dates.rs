@@ -10,7 +10,7 @@ impl CatalogState {
 
 #[test]
 fn file_takes_its_modification_time_where_that_is_safe() {
-    let mut state = CatalogState::default();
+    let mut state = CatalogState::new();
     let future = format!("future=1~{}", NOW + 1);
     state.publish_below(
         "",
@@ -33,7 +33,7 @@ fn file_takes_its_modification_time_where_that_is_safe() {
 
 #[test]
 fn moved_symlink_changes_only_the_dates_of_changed_files() {
-    let mut state = CatalogState::default();
+    let mut state = CatalogState::new();
     state.publish_below(
         "",
         "v1/same=1~100 v1/newer=1~100 v1/older=1~100 v1/d/up->../same latest->v1 alias->latest",
@@ -73,7 +73,10 @@ fn moved_symlink_changes_only_the_dates_of_changed_files() {
 
 #[test]
 fn dates_of_the_first_format_stay_until_the_content_changes() {
-    let mut state = build_state(&["v1/a=1 v1/b=1 v1/c=1", "latest->v1 -v1/c"]);
+    let mut state = build_state_in(
+        FormatVersion::FIRST,
+        &["v1/a=1 v1/b=1 v1/c=1", "latest->v1 -v1/c"],
+    );
     assert_eq!(state.encode_snapshot()[0], 1);
     state.publish_below("", "v1/a=1~100 v2/a=1~100 v2/b=2~100 v1/c=2~100");
     state.publish_below("", "latest->v2");
@@ -97,7 +100,7 @@ fn no_date_is_reused_after_a_loss_of_history() {
 
 #[test]
 fn draft_of_the_first_format_commits_after_the_listing_dates_advance() {
-    let mut state = build_state(&["a/x=1"]);
+    let mut state = build_state_in(FormatVersion::FIRST, &["a/x=1"]);
     let id = state
         .stage_at([Change::Remove(parse_path("a/x"))].into(), NOW)
         .unwrap();
@@ -143,22 +146,18 @@ fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>)
 
 /// Interleaves publications to several prefixes, with symlinks between them, after some in format 1.
 /// A replica restarts from a snapshot before each commit. From seed 300, the format rises to 3 midway,
-/// and commits have too few steps for some symlinks. From seed 600, it rises to 5, and from 800 to 6.
+/// and commits have too few steps for some symlinks. From seed 600, it rises to 5, from 700 to 6, and from 800 to 7.
 #[test]
 fn concurrent_publications_never_reuse_a_date() {
     let request_paths = list_request_paths();
     let mut concurrent_count = 0;
     for seed in 0..1400 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut state, mut open_ids) = (build_state(&[""]), Vec::new());
+        let (mut state, mut open_ids) = (build_state_in(FormatVersion::FIRST, &[""]), Vec::new());
         let mut responses: HashMap<&str, Vec<(String, u64)>> = HashMap::new();
         for step in 0..80 {
             if seed >= 600 && step == 8 {
-                let format = if seed < 800 {
-                    FormatVersion::FIFTH
-                } else {
-                    FormatVersion::SIXTH
-                };
+                let format = FormatVersion(5 + u64::from(seed >= 700) + u64::from(seed >= 800));
                 (state.apply(Command::RaiseFormat(format))).unwrap();
             }
             let time = NOW + random.random_range(0..30);
@@ -207,7 +206,7 @@ fn unchanged_content_keeps_its_date_behind_moving_symlinks() {
     let mut kept_count = 0;
     for seed in 0..40 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut state, mut responses) = (CatalogState::default(), HashMap::new());
+        let (mut state, mut responses) = (CatalogState::new(), HashMap::new());
         state.publish_below("", "alias->latest v0/link->a v1/link->a v2/link->b");
         for _ in 0..150 {
             let [snapshot, content] = [3, 2].map(|count| random.random_range(0..count));

@@ -1,4 +1,4 @@
-//! Commits without changes, and the expiry of single generations, in catalog format 3.
+//! Commits without changes, and the expiry of single generations.
 
 use super::*;
 
@@ -10,7 +10,7 @@ fn is_conflict(outcome: Outcome) -> bool {
 fn unchanged_commit_makes_a_generation_only_before_the_third_format() {
     for (mut state, expected) in [
         (CatalogState::default(), 2),
-        (create_third_format_state(), 1),
+        (create_state_in(FormatVersion::THIRD), 1),
     ] {
         state.publish_below("a", "a/x=1 !a/pool");
         let id = state.stage_below("a", "a/x=1 -a/absent !a/pool");
@@ -26,7 +26,7 @@ fn unchanged_commit_makes_a_generation_only_before_the_third_format() {
 
 #[test]
 fn delayed_commit_cannot_undo_an_unchanged_publish_or_a_repeated_takedown() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     state.publish_below("a", "a/x=1");
     let delayed = state.stage_below("a", "a/x=2");
     state.publish_below("a", "");
@@ -47,7 +47,7 @@ fn delayed_commit_cannot_undo_an_unchanged_publish_or_a_repeated_takedown() {
 
 #[test]
 fn expired_generation_between_retained_ones_still_prevents_a_stale_publication() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     for (prefix, changes) in [
         ("a", "a/x=1"),
         ("b", "b/x=1"),
@@ -82,7 +82,7 @@ fn narrowed_generations_retain_exactly_their_prefixes() {
     let mut narrowed_count = 0;
     for seed in 0..100 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut state, mut trees) = (create_third_format_state(), HashMap::new());
+        let (mut state, mut trees) = (CatalogState::new(), HashMap::new());
         for step in 0..60 {
             let prefix = *["a", "b", "a/a", "b/c/a"].choose(&mut random).unwrap();
             for changes in [

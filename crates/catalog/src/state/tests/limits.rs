@@ -17,7 +17,7 @@ fn create_publisher_limits(prefix: &str) -> CommitLimits {
 
 #[test]
 fn rejected_publications_do_not_invalidate_the_blob_count_of_another() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     let id = state.stage_below("a", "a/x=1");
     let commit = state.build_commit(id);
     assert!(
@@ -39,7 +39,7 @@ fn rejected_publications_do_not_invalidate_the_blob_count_of_another() {
 
 #[test]
 fn only_one_commit_gets_the_last_allowed_date() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     state.publish_below("a", "a/x=1");
     let limits = CommitLimits {
         max_date: NOW + 1,
@@ -48,13 +48,13 @@ fn only_one_commit_gets_the_last_allowed_date() {
     let outcomes = [("b", "b/x=1"), ("c", "c/x=1"), ("a", "a/x=1")]
         .map(|(prefix, changes)| state.stage_below(prefix, changes))
         .map(|id| state.commit_with_limits(id, &limits));
-    assert_eq!(outcomes, [Ok(2), Err(Rejection::DateLimitReached), Ok(2)]);
+    assert_eq!(outcomes, [Ok(2), Err(Rejection::DateLimitReached), Ok(3)]);
     assert_eq!(state.get_latest_date(), NOW + 1);
 }
 
 #[test]
 fn symlinks_moved_to_another_archive_take_bounded_memory_and_keep_safe_dates() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     state.publish_below(
         "big",
         &repeat_change("big/v1/#=1~100 big/v2/#=1~200", 50_000),
@@ -82,7 +82,7 @@ fn symlinks_moved_to_another_archive_take_bounded_memory_and_keep_safe_dates() {
 
 #[test]
 fn each_publisher_has_a_bounded_number_of_tracked_symlinks_with_short_resolutions() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     let detour = "d/../".repeat(40);
     for (prefix, pattern, count, expected_count) in [
         ("a/1", "a/1/#->x", 6000, 6000),
@@ -108,7 +108,7 @@ fn each_publisher_has_a_bounded_number_of_tracked_symlinks_with_short_resolution
 
 #[test]
 fn each_publisher_has_a_bounded_number_of_immutable_prefixes() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     for (prefix, count, is_accepted) in [
         ("a/0", MAX_PREFIX_COUNT + 1, false),
         ("a/1", MAX_PREFIX_COUNT, true),
@@ -150,7 +150,7 @@ fn prefix_lookups_match_a_linear_search() {
 
 #[test]
 fn one_batch_cannot_remove_a_huge_directory_or_rewrite_a_path() {
-    let mut state = create_third_format_state();
+    let mut state = CatalogState::new();
     state.publish_below(
         "a",
         &repeat_change("a/pool/#=1", MAX_REMOVED_PATHS_PER_BATCH),
@@ -170,7 +170,7 @@ fn one_batch_cannot_remove_a_huge_directory_or_rewrite_a_path() {
 
 #[test]
 fn history_search_counts_the_bytes_of_targets_with_few_components() {
-    let mut state = create_fourth_format_state();
+    let mut state = CatalogState::new();
     for index in 0..300 {
         state.publish_below("", &format!("link->{}{index}", "./".repeat(2000)));
     }

@@ -1,4 +1,4 @@
-//! Generation numbers and the identity of a history in catalog format 4.
+//! Generation numbers and the identity of a history .
 
 use super::*;
 
@@ -9,7 +9,7 @@ fn publish_and_expire(state: &mut CatalogState, changes: &str) -> u64 {
 
 #[test]
 fn unchanged_commit_makes_an_older_comparison_conflict() {
-    let mut state = create_fourth_format_state();
+    let mut state = create_state_in(FormatVersion::FOURTH);
     let base = state.publish_below("a", "a/x=1");
     let response = state.get_response("a");
     assert_eq!(state.publish_below("a", "a/x=1"), base + 1);
@@ -22,7 +22,7 @@ fn unchanged_commit_makes_an_older_comparison_conflict() {
 #[test]
 fn generation_numbers_of_a_lost_history_are_skipped() {
     // A second bootstrap records the loss before the format is raised.
-    for backup in [CatalogState::default(), create_fourth_format_state()] {
+    for backup in [CatalogState::default(), CatalogState::new()] {
         let mut lost_generation = 1_000_000;
         for time in [NOW, NOW + 1] {
             let mut state = backup.clone();
@@ -41,7 +41,7 @@ fn generation_numbers_of_a_lost_history_are_skipped() {
 
 #[test]
 fn only_a_continued_history_is_a_descendant_also_after_expiry() {
-    for empty in [create_third_format_state(), create_fourth_format_state()] {
+    for empty in [create_state_in(FormatVersion::THIRD), CatalogState::new()] {
         let mut state = empty.clone();
         publish_and_expire(&mut state, "index=1 pool/a=1 pool/b=1 link->pool");
         let older_backup = state.clone();

@@ -8,8 +8,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
 
+mod commits;
 mod dates;
-mod fifth_format;
 mod generations;
 mod limits;
 mod lineage;
@@ -172,20 +172,18 @@ impl CatalogState {
     }
 }
 
-fn create_third_format_state() -> CatalogState {
+fn create_state_in(format: FormatVersion) -> CatalogState {
     let mut state = CatalogState::default();
-    (state.apply(Command::RaiseFormat(FormatVersion::THIRD))).unwrap();
-    state
-}
-
-fn create_fourth_format_state() -> CatalogState {
-    let mut state = CatalogState::default();
-    (state.apply(Command::RaiseFormat(FormatVersion::FOURTH))).unwrap();
+    state.apply(Command::RaiseFormat(format)).unwrap();
     state
 }
 
 fn build_state(generations: &[&str]) -> CatalogState {
-    let mut state = CatalogState::default();
+    build_state_in(FormatVersion::LATEST, generations)
+}
+
+fn build_state_in(format: FormatVersion, generations: &[&str]) -> CatalogState {
+    let mut state = create_state_in(format);
     for changes in generations {
         state.publish_changes(changes).unwrap();
     }
@@ -263,7 +261,7 @@ fn repeated_or_delayed_commit_never_undoes_a_later_publish() {
 
 #[test]
 fn aborted_publication_cannot_be_committed_by_delayed_commands() {
-    let mut state = CatalogState::default();
+    let mut state = CatalogState::new();
     let id = state.stage_changes("a=1");
     let commit = state.build_commit(id);
     state.apply(Command::Abort { id }).unwrap();
@@ -376,10 +374,10 @@ fn invalid_paths_are_refused() {
 #[test]
 fn directory_expires_only_with_all_of_its_content() {
     let state = build_state(&["a/@10 a/x=1@10 b/@10 b/x=1@20 c/@10 c/x=1"]);
-    let expired = state.get_current_tree().find_expired_paths(15);
+    let expired = state.get_current_tree().find_expired_paths(NOW + 15);
     assert_eq!(
         (expired.paths, expired.next_expiry),
-        (["a/x", "a"].map(parse_path).to_vec(), 20)
+        (["a/x", "a"].map(parse_path).to_vec(), NOW + 20)
     );
 }
 
@@ -475,7 +473,7 @@ fn random_histories_keep_dates_history_and_snapshots_consistent() {
     let request_paths = list_request_paths();
     for seed in 0..150 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut state = build_state(&[""]);
+        let mut state = build_state(&["first=1"]);
         let mut responses: HashMap<&str, Vec<(String, u64)>> = HashMap::new();
         for _ in 0..40 {
             let generations =

@@ -70,7 +70,7 @@ fn staged_paths_count_implied_parents_removed_files_and_long_names() {
 
 #[test]
 fn open_publications_of_one_author_share_its_quota_also_after_a_snapshot() {
-    let mut state = CatalogState::default();
+    let mut state = CatalogState::new();
     let first_id = state.stage_with_quota("a", "a/1/2/3/4/5=1").unwrap();
     let mut snapshot = Vec::new();
     state.write_snapshot(&mut snapshot).unwrap();

@@ -119,7 +119,7 @@ fn rejected_change_frees_its_publication() {
 
 #[test]
 fn each_archive_keeps_the_reservations_of_one_abandoned_publication() {
-    let mut state = CatalogState::default();
+    let mut state = CatalogState::new();
     let ids = [("a", "a/x=1"), ("a", "a/x=2"), ("b", "b/x=3")].map(|(prefix, changes)| {
         let id = state.stage_below(prefix, changes);
         state.apply(Command::Abandon { id }).unwrap();

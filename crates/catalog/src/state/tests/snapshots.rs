@@ -16,7 +16,11 @@ fn generate_path(random: &mut Random, prefix: &CatalogPath) -> CatalogPath {
 
 fn generate_change(random: &mut Random, state: &CatalogState, id: PublicationId) -> Change {
     let blob = hash_content(["0", "1", "2"].choose(random).unwrap());
-    let path = match state.get_publication_provenance(id).map(|own| &own.prefix) {
+    let provenance = match &state.frozen {
+        Some(frozen) => frozen.get_publication_provenance(id),
+        None => state.get_publication_provenance(id),
+    };
+    let path = match provenance.map(|own| &own.prefix) {
         Some(Some(prefix)) => generate_path(random, prefix),
         Some(None) => return Change::SetTakenDown(blob, random.random()),
         None => {
@@ -35,8 +39,12 @@ fn generate_change(random: &mut Random, state: &CatalogState, id: PublicationId)
         0..=2 => return Change::Remove(path),
         3 => return Change::SetImmutable(path, random.random()),
         4 => return Change::AllowReplacement(path),
-        5 if state.get_format_version() >= FormatVersion::THIRD => return Change::SetHeld(path, random.random()),
-        6 if state.get_format_version() >= FormatVersion::FIFTH => return Change::MarkPrivate(path),
+        5 if state.get_format_version() >= FormatVersion::THIRD => {
+            return Change::SetHeld(path, random.random());
+        }
+        6 if state.get_format_version() >= FormatVersion::FIFTH => {
+            return Change::MarkPrivate(path);
+        }
         7 | 8 => Content::Directory,
         9 | 10 => {
             let target = ["a", "b/a", "../a", "../b"].choose(random).unwrap();
@@ -124,7 +132,11 @@ fn generate_extension_command(random: &mut Random, state: &CatalogState, time: u
     })
 }
 
-fn generate_command(random: &mut Random, state: &CatalogState, max_format: FormatVersion) -> Command {
+fn generate_command(
+    random: &mut Random,
+    state: &CatalogState,
+    max_format: FormatVersion,
+) -> Command {
     let time = NOW + random.random_range(0..100);
     if random.random_bool(0.04) {
         return generate_extension_command(random, state, time);
@@ -141,9 +153,7 @@ fn generate_command(random: &mut Random, state: &CatalogState, max_format: Forma
         31 => Command::Abort { id },
         32 => Command::Abandon { id },
         33 if random.random_bool(0.2) => Command::RecordHistoryLoss { time },
-        34 | 35 => Command::RaiseFormat(FormatVersion(
-            random.random_range(1..=max_format.0),
-        )),
+        34 | 35 => Command::RaiseFormat(FormatVersion(random.random_range(1..=max_format.0))),
         36 => Command::ExpireGenerations {
             oldest_retained: random.random_range(0..=state.generation),
         },
@@ -151,7 +161,9 @@ fn generate_command(random: &mut Random, state: &CatalogState, max_format: Forma
             let prefixes = [0, 1].map(|_| parse_path(PREFIXES[1..].choose(random).unwrap()));
             let expiry = match random.random_range(0..3) {
                 0 => Expiry::Whole,
-                1 if state.get_format_version() >= FormatVersion::SIXTH => Expiry::OutsideAll(prefixes.into()),
+                1 if state.get_format_version() >= FormatVersion::SIXTH => {
+                    Expiry::OutsideAll(prefixes.into())
+                }
                 _ => Expiry::Outside(prefixes[0].clone()),
             };
             Command::ExpireListedGenerations(vec![(
@@ -193,7 +205,10 @@ fn random_snapshots_change_no_outcome_and_no_state() {
                 [&mut state, &mut replica].map(|state| state.apply(command.clone()));
             // Formats 2 and 3 keep the defect of `snapshot_in_third_format_keeps_staged_path_count`.
             let exceeds_quota = |outcome| format!("{outcome:?}").contains("max_staged_paths");
-            if state.get_format_version() < FormatVersion::FOURTH && exceeds_quota(&expected) && actual.is_ok() {
+            if state.get_format_version() < FormatVersion::FOURTH
+                && exceeds_quota(&expected)
+                && actual.is_ok()
+            {
                 replica = state.clone();
                 continue;
             }
@@ -233,7 +248,7 @@ fn earlier_formats_apply_commands_as_release_0_4_0_does() {
 #[test]
 #[should_panic(expected = "staged_path_count differs")]
 fn snapshot_in_third_format_keeps_staged_path_count() {
-    let mut state = create_third_format_state();
+    let mut state = create_state_in(FormatVersion::THIRD);
     let [open_id, committed_id] = [0, 1].map(|nonce| {
         let id = PublicationId {
             base_generation: 0,
@@ -259,6 +274,6 @@ fn snapshot_in_third_format_keeps_staged_path_count() {
     });
     state.apply(state.build_commit(committed_id)).unwrap();
     let [actual, expected] = [state.reload_snapshot(), state]
-        .map(|state| state.coordination.publications[&open_id].staged_path_count);
+        .map(|state| state.publications[&open_id].staged_path_count);
     assert_eq!(actual, expected, "staged_path_count differs");
 }

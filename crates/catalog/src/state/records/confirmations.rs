@@ -1,4 +1,4 @@
-//! Commits that change nothing, from catalog format 5.
+//! Commits that change nothing.
 //!
 //! Each takes the next number, so that a command which compared an earlier number cannot undo it. It
 //! makes no generation: its number is another name for the generation that it confirms.
@@ -20,20 +20,20 @@ const MAX_UNCOMPARED_SIZE: usize = 4096;
 const MAX_EXAMINED_PATH_COUNT: usize = 4096;
 
 /// Oldest first.
-pub(super) type Confirmations = Arc<VecDeque<Arc<Confirmation>>>;
+pub type Confirmations = Arc<VecDeque<Arc<Confirmation>>>;
 
 #[derive(Serialize, Deserialize)]
-pub(in crate::state) struct Confirmation {
+pub struct Confirmation {
     pub number: u64,
     pub nonce: u128,
     pub provenance: Option<Provenance>,
     pub confirmed_generation: u64,
     /// See [`Change::MarkUncompared`].
-    uncompared_paths: Box<[CatalogPath]>,
+    pub uncompared_paths: Box<[CatalogPath]>,
 }
 
 impl Confirmation {
-    fn get_prefix(&self) -> Option<&CatalogPath> {
+    pub fn get_prefix(&self) -> Option<&CatalogPath> {
         self.provenance.as_ref()?.prefix.as_ref()
     }
 
@@ -65,7 +65,7 @@ impl CatalogState {
             .filter(|later| later.overlaps_partly(provenance))
             .filter_map(|later| {
                 let has_immutability = self
-                    .extensions_v6
+                    .records
                     .immutability_confirmations
                     .contains(&later.number);
                 Some((
@@ -108,7 +108,7 @@ impl CatalogState {
             confirmed_generation,
             uncompared_paths: uncompared_paths.collect(),
         });
-        let confirmations = Arc::make_mut(&mut self.extensions_v5.confirmations);
+        let confirmations = Arc::make_mut(&mut self.records.confirmations);
         confirmations.push_back(confirmation.clone());
         if confirmations.len() > MAX_CONFIRMATION_COUNT
             && let Some(oldest) = confirmations.pop_front()
@@ -116,19 +116,14 @@ impl CatalogState {
             self.discard_drafts_before(&oldest);
         }
         let is_uncompared = |change: &Change| matches!(change, Change::SetImmutable(prefix, _) if confirmation.uncompared_paths.iter().any(|path| path.overlaps(prefix)));
-        if self.has_sixth_format()
-            && batches
-                .iter()
-                .flat_map(|batch| batch.iter())
-                .any(is_uncompared)
+        if batches
+            .iter()
+            .flat_map(|batch| batch.iter())
+            .any(is_uncompared)
         {
-            let numbers = (self
-                .extensions_v6
-                .immutability_confirmations
-                .iter()
-                .copied())
-            .filter(|number| self.get_confirmation(*number).is_some());
-            self.extensions_v6.immutability_confirmations =
+            let numbers = (self.records.immutability_confirmations.iter().copied())
+                .filter(|number| self.get_confirmation(*number).is_some());
+            self.records.immutability_confirmations =
                 Arc::new(numbers.chain([confirmation.number]).collect());
         }
         confirmation
@@ -138,7 +133,7 @@ impl CatalogState {
         &self,
         number: u64,
     ) -> impl DoubleEndedIterator<Item = &Confirmation> {
-        let confirmations = &self.extensions_v5.confirmations;
+        let confirmations = &self.records.confirmations;
         let start = confirmations.partition_point(|confirmation| confirmation.number <= number);
         confirmations.range(start..).map(Arc::as_ref)
     }
@@ -159,12 +154,12 @@ impl CatalogState {
     /// Discards the confirmations of expired generations that precede `expired_generation`. No
     /// comparison reaches past that one.
     pub(in crate::state) fn expire_confirmations(&mut self, expired_generation: u64) {
-        let confirmations = self.extensions_v5.confirmations.iter().cloned();
+        let confirmations = self.records.confirmations.iter().cloned();
         let (retained, expired): (VecDeque<_>, _) = confirmations.partition(|confirmation| {
             confirmation.number > expired_generation
                 || (self.generations.get(&confirmation.confirmed_generation)).is_some()
         });
-        self.extensions_v5.confirmations = Arc::new(retained);
+        self.records.confirmations = Arc::new(retained);
         for confirmation in expired {
             self.discard_drafts_before(&confirmation);
         }

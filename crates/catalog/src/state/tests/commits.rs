@@ -1,16 +1,10 @@
-//! Confirmations, expiry delays and lifted takedowns in catalog format 5.
+//! Confirmations, expiry delays and lifted takedowns .
 
 use super::*;
 
-fn create_fifth_format_state() -> CatalogState {
-    let mut state = CatalogState::default();
-    (state.apply(Command::RaiseFormat(FormatVersion::FIFTH))).unwrap();
-    state
-}
-
 #[test]
 fn confirmation_takes_a_number_and_makes_no_generation() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     assert_eq!(state.publish_below("a", ""), 1);
     let base = state.publish_below("a", "a/x=1");
     let id = state.stage_below("a", "a/x=1");
@@ -45,7 +39,7 @@ fn confirmation_takes_a_number_and_makes_no_generation() {
 
 #[test]
 fn staged_expiry_delay_counts_from_the_commit() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     state.publish_below("", "a/b/x=1 a/y=1@1900000000 c/z=1");
     let id = state.stage_below("a", "a/b@7 a/b/x=1@5");
     for mut state in [state.reload_snapshot(), state] {
@@ -63,7 +57,7 @@ fn staged_expiry_delay_counts_from_the_commit() {
 
 #[test]
 fn revocation_stops_a_commit_but_does_not_hide_an_earlier_one() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     let [first, second] = ["a", "b"].map(|prefix| {
         let request = CommitRequest {
             id: state.stage_below(prefix, &format!("{prefix}/x=1")),
@@ -93,7 +87,7 @@ fn revocation_stops_a_commit_but_does_not_hide_an_earlier_one() {
 
 #[test]
 fn blob_counts_as_lifted_until_it_is_stored_after_its_last_lift() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     state.publish_below("a", "a/x=1");
     let create_record = |state: &CatalogState| {
         Command::Extension(ExtensionCommand::RecordStoredBlobs {
@@ -118,7 +112,7 @@ fn blob_counts_as_lifted_until_it_is_stored_after_its_last_lift() {
 
 #[test]
 fn author_is_charged_once_for_each_former_path_and_symlink() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     for (changes, path_count, symlink_size) in [
         ("a/x=1 a/l->b", 0, 0),
         ("a/x=2 a/l->cc", 1, 68),
@@ -145,7 +139,7 @@ fn author_is_charged_once_for_each_former_path_and_symlink() {
 
 #[test]
 fn private_path_is_recorded_while_an_earlier_generation_is_retained_for_it() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     let (path, earlier) = (parse_path("a/x"), state.publish_below("", "a/x=1 b/x=1"));
     let changes = [
         Change::Remove(path.clone()),
@@ -168,7 +162,7 @@ fn private_path_is_recorded_while_an_earlier_generation_is_retained_for_it() {
 
 #[test]
 fn only_first_content_of_a_publication_of_the_fifth_format_has_the_date_zero() {
-    let mut state = create_fourth_format_state();
+    let mut state = create_state_in(FormatVersion::FOURTH);
     let earlier = state.stage_below("a", "a/x=1~0");
     (state.apply(Command::RaiseFormat(FormatVersion::FIFTH))).unwrap();
     let later = state.stage_below("b", "b/x=1~0 b/y=1~0");
@@ -185,7 +179,7 @@ fn only_first_content_of_a_publication_of_the_fifth_format_has_the_date_zero() {
 
 #[test]
 fn skipped_numbers_do_not_count_as_expired_generations() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     let base = state.publish_below("a", "a/x=1");
     for (time, changes) in [(NOW, "a/x=2"), (NOW + 10, "a/x=3")] {
         state.apply(Command::RecordHistoryLoss { time }).unwrap();
@@ -220,7 +214,7 @@ fn confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared() {
         ("a/x", "a/x=2", true),
     ] {
         for is_open in [false, true] {
-            let mut state = create_fifth_format_state();
+            let mut state = CatalogState::new();
             let base = state.publish_below("", "a/x=1 a/b/c/x=1");
             let stage_changes = |state: &mut CatalogState| {
                 let id = state.begin_scoped(base, Some(prefix), NOW)?;
@@ -238,7 +232,7 @@ fn confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared() {
 
 #[test]
 fn oldest_confirmation_is_discarded_with_the_drafts_that_depend_on_it() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     let base = state.publish_below("", "a/x=1 b/x=1");
     let ids =
         [("", "a/x=2"), ("c", "c/x=2")].map(|(prefix, changes)| state.stage_below(prefix, changes));
@@ -256,7 +250,7 @@ fn oldest_confirmation_is_discarded_with_the_drafts_that_depend_on_it() {
 #[test]
 fn reverted_disk_is_no_descendant_after_confirmations_or_expiry() {
     for changes in [["x=1"; 3], ["x=2", "x=3", "x=4"]] {
-        let mut state = create_fifth_format_state();
+        let mut state = CatalogState::new();
         state.publish_below("", "x=1");
         let reverted = state.clone();
         state.publish_below("", "y=1");
@@ -274,7 +268,7 @@ fn reverted_disk_is_no_descendant_after_confirmations_or_expiry() {
 
 #[test]
 fn only_the_dates_of_a_burst_may_be_far_ahead_of_their_commits() {
-    let mut state = create_fifth_format_state();
+    let mut state = CatalogState::new();
     for index in 0..20 {
         state.publish_below("", &format!("x={index}"));
     }

@@ -12,7 +12,11 @@ use super::ExtensionCommand;
 use crate::state::{CatalogState, Command, Outcome, Rejection};
 
 /// The last applied request of each subject.
-pub(super) type LastRequests = Arc<BTreeMap<String, RequestId>>;
+pub type LastRequests = Arc<BTreeMap<String, RequestId>>;
+
+/// By subject, the ID and the revocation key of the last request that the leader completes with
+/// further entries.
+pub type RequestAuthors = Arc<BTreeMap<String, (RequestId, String)>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderedCommand {
@@ -33,7 +37,7 @@ impl CatalogState {
     /// Fails if another request, which began no earlier than `id`, has changed `subject`, or if
     /// the request's author has been revoked.
     pub fn check_request_order(&self, id: RequestId, subject: &str) -> Result<(), Rejection> {
-        match self.extensions_v3.last_requests.get(subject) {
+        match self.records.last_requests.get(subject) {
             Some(last) if *last != id && !id.is_after(last) => Err(Rejection::Refused(format!(
                 "another command has changed {subject} since this one began; check the result before you run it again"
             ))),
@@ -44,15 +48,9 @@ impl CatalogState {
     /// Prepares the state for a new log. IDs are log positions, so those of the lost log would
     /// refuse every request until the new log has passed them.
     pub fn clear_request_order(&mut self) {
-        self.extensions_v3.last_requests = LastRequests::default();
-        self.extensions_v5.request_authors = Arc::default();
-    }
-
-    /// Forgets the requests after the log position `(term, index)`. They are from a lost log, because
-    /// `restore` of release 0.3.0 kept them.
-    pub(crate) fn discard_requests_after(&mut self, position: (u64, u64)) {
-        Arc::make_mut(&mut self.extensions_v3.last_requests)
-            .retain(|_, id| (id.term, id.index) <= position);
+        self.raise_to_seventh_format();
+        self.records.last_requests = LastRequests::default();
+        self.records.request_authors = Arc::default();
     }
 
     pub(super) fn apply_ordered_command(&mut self, ordered: OrderedCommand) -> Outcome {
@@ -62,9 +60,9 @@ impl CatalogState {
             command,
         } = ordered;
         self.check_request_order(id, &subject)?;
-        if self.extensions_v3.last_requests.get(&subject) != Some(&id) {
+        if self.records.last_requests.get(&subject) != Some(&id) {
             command.map(|command| self.apply(*command)).transpose()?;
-            Arc::make_mut(&mut self.extensions_v3.last_requests).insert(subject, id);
+            Arc::make_mut(&mut self.records.last_requests).insert(subject, id);
         }
         Ok(self.generation)
     }

@@ -7,10 +7,10 @@ use splitkey_link::{Grant, Placement};
 
 use crate::state::{CatalogState, Outcome};
 
-pub(super) type Placements = Arc<BTreeMap<String, PlacementRecord>>;
+pub type Placements = Arc<BTreeMap<String, PlacementRecord>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum PlacementRecord {
+pub enum PlacementRecord {
     /// By an administrator. It overrides the certificate.
     Assigned(Placement),
     /// The first announcement of an edge whose certificate has no placement.
@@ -20,7 +20,7 @@ pub(super) enum PlacementRecord {
 impl CatalogState {
     /// Returns the placement to which `edge`, whose certificate has `grant`, is bound.
     pub fn find_placement<'a>(&'a self, edge: &str, grant: &'a Grant) -> Option<&'a Placement> {
-        match (self.extensions.placements.get(edge), grant) {
+        match (self.records.placements.get(edge), grant) {
             (Some(PlacementRecord::Assigned(placement)), _)
             | (_, Grant::Placement(placement))
             | (Some(PlacementRecord::Pinned(placement)), _) => Some(placement),
@@ -30,14 +30,14 @@ impl CatalogState {
 
     /// Returns the placement that an administrator has last assigned to `edge`.
     pub fn get_assigned_placement(&self, edge: &str) -> Option<&Placement> {
-        match self.extensions.placements.get(edge)? {
+        match self.records.placements.get(edge)? {
             PlacementRecord::Assigned(placement) => Some(placement),
             PlacementRecord::Pinned(_) => None,
         }
     }
 
     pub(super) fn record_placement(&mut self, edge: String, record: PlacementRecord) -> Outcome {
-        let placements = &mut self.extensions.placements;
+        let placements = &mut self.records.placements;
         if matches!(record, PlacementRecord::Assigned(_)) || !placements.contains_key(&edge) {
             Arc::make_mut(placements).insert(edge, record);
         }

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use crate::state::{CatalogState, MAX_CLOCK_TIME, Outcome, Rejection};
 
 /// Every root that each host name had in catalog format 2, which stored no dates.
-pub(super) type RootHistory = BTreeMap<String, BTreeSet<String>>;
+pub type RootHistory = BTreeMap<String, BTreeSet<String>>;
 
-/// From format 4 on, this key of [`RootHistory`] remains when the first dated update replaces settings
+/// This key of [`RootHistory`] remains when the first dated update replaces settings
 /// of format 2. No host name in `roots` is empty.
-const UNDATED_SETTINGS_KEY: &str = "";
+pub const UNDATED_SETTINGS_KEY: &str = "";
 
 /// A setting that decides the content of the URLs at, or at and below, some path.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,46 +56,57 @@ pub struct SettingsUpdate {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct RuleStatus {
-    is_active: bool,
+pub struct RuleStatus {
+    pub is_active: bool,
     /// The date at which the rule was last added or removed.
-    changed_at: u64,
+    pub changed_at: u64,
 }
 
 /// Every rule that the settings have had. This is never pruned.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(in crate::state) struct SettingsHistory {
-    rules_by_path: BTreeMap<Vec<u8>, BTreeMap<UrlRule, RuleStatus>>,
-    changed_at: u64,
+pub struct SettingsHistory {
+    pub rules_by_path: BTreeMap<Vec<u8>, BTreeMap<UrlRule, RuleStatus>>,
+    pub changed_at: u64,
 }
 
 /// The rules that were removed in catalog format 5, by path. Each has the dates of its first addition
 /// and of the last one that has ended.
-pub(super) type RemovedRules = BTreeMap<Vec<u8>, BTreeMap<UrlRule, [u64; 2]>>;
+pub type RemovedRules = BTreeMap<Vec<u8>, BTreeMap<UrlRule, [u64; 2]>>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub text: Arc<str>,
+    pub history: Arc<SettingsHistory>,
+    pub removed_rules: Arc<RemovedRules>,
+    pub root_history: Arc<RootHistory>,
+    /// The time of the first commit in format 6 or later, or the latest date before it if that is later.
+    pub first_commit_date: Option<u64>,
+}
 
 impl CatalogState {
     /// Returns text that only the HTTP layer interprets. It is empty until it is set.
     pub fn get_site_settings(&self) -> &Arc<str> {
-        &self.extensions.site_settings
+        &self.records.settings.text
     }
 
     /// Returns the date of the settings' last change, which exceeds that of every earlier response. It
     /// is zero for settings from catalog format 2.
     pub fn get_settings_date(&self) -> u64 {
-        self.extensions_v3.settings_history.changed_at
+        self.records.settings.history.changed_at
     }
 
     /// Whether the site has had settings in catalog format 2, which recorded no redirects. Any URL may
     /// then have had other content.
     pub fn has_had_undated_settings(&self) -> bool {
-        !self.extensions.root_history.is_empty()
-            || (self.get_settings_date() == 0 && !self.extensions.site_settings.is_empty())
+        !self.records.settings.root_history.is_empty()
+            || (self.get_settings_date() == 0 && !self.records.settings.text.is_empty())
     }
 
     /// Returns a date after every response under settings of catalog format 2, if the site has had any.
     pub fn get_undated_settings_end(&self) -> Option<u64> {
         let date = self
-            .extensions_v6
+            .records
+            .settings
             .first_commit_date
             .unwrap_or(MAX_CLOCK_TIME);
         self.has_had_undated_settings().then_some(date)
@@ -103,7 +114,7 @@ impl CatalogState {
 
     /// Iterates over the roots that `host` has had, while [`Self::get_settings_date`] is zero.
     pub fn iterate_undated_roots(&self, host: &str) -> impl Iterator<Item = &str> {
-        let roots = self.extensions.root_history.get(host);
+        let roots = self.records.settings.root_history.get(host);
         roots.into_iter().flatten().map(String::as_str)
     }
 
@@ -114,7 +125,7 @@ impl CatalogState {
         path: &'a [u8],
         end_date: u64,
     ) -> impl Iterator<Item = (&'a UrlRule, u64)> {
-        let rules = self.extensions_v3.settings_history.rules_by_path.get(path);
+        let rules = self.records.settings.history.rules_by_path.get(path);
         (rules.into_iter().flatten()).filter_map(move |(rule, status)| {
             if status.changed_at < end_date {
                 return Some((rule, status.changed_at));
@@ -127,7 +138,7 @@ impl CatalogState {
     /// Iterates over all current and former rules, each with its path and the dates of its last period in
     /// force. That ends at `u64::MAX` for a current rule, and is empty if it is unknown.
     pub fn iterate_all_url_rules(&self) -> impl Iterator<Item = (&[u8], &UrlRule, Range<u64>)> {
-        let rules_by_path = &self.extensions_v3.settings_history.rules_by_path;
+        let rules_by_path = &self.records.settings.history.rules_by_path;
         rules_by_path.iter().flat_map(move |(path, rules)| {
             rules.iter().map(move |(rule, status)| {
                 let period = match status.is_active {
@@ -141,25 +152,11 @@ impl CatalogState {
     }
 
     fn get_addition_dates(&self, path: &[u8], rule: &UrlRule) -> Option<[u64; 2]> {
-        (self.extensions_v5.removed_rules.get(path)?.get(rule)).copied()
-    }
-
-    /// Applies a log entry of catalog format 2.
-    pub(super) fn set_site_settings(
-        &mut self,
-        text: Arc<str>,
-        roots: BTreeMap<String, String>,
-    ) -> Outcome {
-        let root_history = Arc::make_mut(&mut self.extensions.root_history);
-        for (host, root) in roots {
-            root_history.entry(host).or_default().insert(root);
-        }
-        self.extensions.site_settings = text;
-        Ok(self.generation)
+        (self.records.settings.removed_rules.get(path)?.get(rule)).copied()
     }
 
     pub(super) fn update_site_settings(&mut self, update: SettingsUpdate) -> Outcome {
-        if update.text == self.extensions.site_settings && self.get_settings_date() > 0 {
+        if update.text == self.records.settings.text && self.get_settings_date() > 0 {
             return Ok(self.generation);
         }
         let date = update
@@ -171,17 +168,18 @@ impl CatalogState {
                 "the catalog's dates are too far ahead of the clock".into(),
             ));
         }
-        let records_removals = self.has_fifth_format();
-        let keeps_undated_key = self.has_fourth_format() && self.has_had_undated_settings();
-        let undated_roots = Arc::unwrap_or_clone(std::mem::take(&mut self.extensions.root_history));
+
+        let keeps_undated_key = self.has_had_undated_settings();
+        let undated_roots =
+            Arc::unwrap_or_clone(std::mem::take(&mut self.records.settings.root_history));
         if keeps_undated_key {
             let root_history = [(UNDATED_SETTINGS_KEY.into(), BTreeSet::new())];
-            self.extensions.root_history = Arc::new(root_history.into());
+            self.records.settings.root_history = Arc::new(root_history.into());
         }
         let root_rules = undated_roots.into_iter().flat_map(|(host, roots)| {
             (roots.into_iter()).map(move |root| (Vec::new(), UrlRule::from_root(&host, &root)))
         });
-        let history = Arc::make_mut(&mut self.extensions_v3.settings_history);
+        let history = Arc::make_mut(&mut self.records.settings.history);
         for (path, rule) in (root_rules.chain(update.previous_rules)).chain(update.rules.clone()) {
             let rules = history.rules_by_path.entry(path).or_default();
             rules.entry(rule).or_default();
@@ -189,8 +187,8 @@ impl CatalogState {
         for (path, rules) in &mut history.rules_by_path {
             for (rule, status) in rules {
                 let is_active = update.rules.contains(&(path.clone(), rule.clone()));
-                if records_removals && status.is_active && !is_active {
-                    let removed_rules = Arc::make_mut(&mut self.extensions_v5.removed_rules);
+                if status.is_active && !is_active {
+                    let removed_rules = Arc::make_mut(&mut self.records.settings.removed_rules);
                     (removed_rules.entry(path.clone()).or_default())
                         .entry(rule.clone())
                         .and_modify(|[_, added_at]| *added_at = status.changed_at)
@@ -203,7 +201,7 @@ impl CatalogState {
         }
         history.changed_at = date;
         Arc::make_mut(&mut self.site).settings_changed_at = date;
-        self.extensions.site_settings = update.text;
+        self.records.settings.text = update.text;
         Ok(self.generation)
     }
 }

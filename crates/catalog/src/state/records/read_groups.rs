@@ -121,11 +121,11 @@ impl ReadGroups {
 
 impl CatalogState {
     pub fn get_read_groups(&self) -> &ReadGroups {
-        &self.extensions.read_groups
+        &self.records.read_groups
     }
 
     pub(super) fn apply_read_group_command(&mut self, command: ReadGroupCommand) -> Outcome {
-        match self.extensions.read_groups.apply(command)? {
+        match self.records.read_groups.apply(command)? {
             Some(prepared) => self.apply(prepared),
             None => Ok(self.generation),
         }

@@ -1,20 +1,16 @@
 //! Checks a command's credential where the command is applied, so that none follows its revocation.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use splitkey_link::{PeerIdentity, rpc::RequestId};
 
 use super::ExtensionCommand;
 use crate::state::{CatalogState, Command, Outcome, Rejection};
 
-/// By subject, the ID and the revocation key of the last request that the leader completes with
-/// further entries.
-pub(super) type RequestAuthors = Arc<BTreeMap<String, (RequestId, String)>>;
-
 impl CatalogState {
-    /// Returns a command that fails once `author` is revoked, or `command` before catalog format 5.
+    /// Returns a command that fails once `author` is revoked.
     pub fn attach_author(&self, author: &PeerIdentity, command: Command) -> Command {
-        match self.has_fifth_format() {
+        match self.supports_authorization() {
             true => Command::Extension(ExtensionCommand::Authorized {
                 revocation_key: author.format_revocation_key(),
                 command: command.into(),
@@ -36,7 +32,7 @@ impl CatalogState {
         id: RequestId,
         subject: &str,
     ) -> Result<(), Rejection> {
-        match self.extensions_v5.request_authors.get(subject) {
+        match self.records.request_authors.get(subject) {
             Some((last_id, revocation_key)) if *last_id == id => {
                 self.check_credential(revocation_key)
             }
@@ -64,7 +60,7 @@ impl CatalogState {
         };
         let generation = self.apply(command)?;
         if let Some((subject, author)) = request {
-            Arc::make_mut(&mut self.extensions_v5.request_authors).insert(subject, author);
+            Arc::make_mut(&mut self.records.request_authors).insert(subject, author);
         }
         Ok(generation)
     }

@@ -10,17 +10,17 @@ use crate::state::{CatalogState, Outcome};
 impl CatalogState {
     /// Returns the repeated uploads and the lifted blobs, in order.
     pub fn iter_unconfirmed_blobs(&self) -> impl Iterator<Item = BlobRef> {
-        let repeated_uploads = &self.extensions_v6.repeated_uploads;
+        let repeated_uploads = &self.records.repeated_uploads;
         repeated_uploads.union(self.get_lifted_blobs()).copied()
     }
 
     /// Tells whether [`Self::iter_unconfirmed_blobs`] has `blob`.
     pub fn is_unconfirmed(&self, blob: &BlobRef) -> bool {
-        self.extensions_v6.repeated_uploads.contains(blob) || self.get_lifted_blobs().contains(blob)
+        self.records.repeated_uploads.contains(blob) || self.get_lifted_blobs().contains(blob)
     }
 
     pub(super) fn record_repeated_uploads(&mut self, blobs: Vec<BlobRef>) -> Outcome {
-        Arc::make_mut(&mut self.extensions_v6.repeated_uploads).extend(blobs);
+        Arc::make_mut(&mut self.records.repeated_uploads).extend(blobs);
         Ok(self.generation)
     }
 }

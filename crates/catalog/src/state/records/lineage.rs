@@ -7,46 +7,44 @@ use serde::{Deserialize, Serialize};
 use crate::state::{CatalogPath, CatalogState, tree::Directory};
 
 /// Exceeds the rate of commits that a site can sustain.
-const MAX_GENERATIONS_PER_SECOND: u64 = 1000;
+pub const MAX_GENERATIONS_PER_SECOND: u64 = 1000;
 
 /// Oldest first. Each ends where the next begins.
-pub(super) type Lineage = Arc<Vec<Branch>>;
+pub type Lineage = Arc<Vec<Branch>>;
 
 /// Consecutive generations, from the first commit in catalog format 4 or after a loss of history.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Branch {
+pub struct Branch {
     /// The generation that was current before that commit.
-    parent_generation: u64,
+    pub parent_generation: u64,
     /// That commit's nonce, which is random.
-    nonce: u128,
+    pub nonce: u128,
 }
 
 impl CatalogState {
-    /// Advances the generation number for the commit with `nonce`. From catalog format 4, it skips
+    /// Advances the generation number for the commit with `nonce`. It skips
     /// every number that a lost history can have used.
     pub(in crate::state) fn advance_generation(&mut self, nonce: u128) {
         let parent_generation = self.generation;
         self.generation += 1;
         let min_generation = self.site.min_date * MAX_GENERATIONS_PER_SECOND;
-        if self.has_fourth_format()
-            && (self.extensions_v4.lineage.is_empty() || parent_generation < min_generation)
-        {
+        if self.records.lineage.is_empty() || parent_generation < min_generation {
             self.generation = self.generation.max(min_generation);
-            Arc::make_mut(&mut self.extensions_v4.lineage).push(Branch {
+            Arc::make_mut(&mut self.records.lineage).push(Branch {
                 parent_generation,
                 nonce,
             });
         }
         let skipped = parent_generation + 1..self.generation;
-        if self.has_fifth_format() && !skipped.is_empty() {
-            Arc::make_mut(&mut self.extensions_v5.skipped_generations).push(skipped);
+        if !skipped.is_empty() {
+            Arc::make_mut(&mut self.records.skipped_generations).push(skipped);
         }
     }
 
     /// Counts the skipped numbers between the generations `first` and `last`. A range that contains
     /// `first` is left out, because `first` then belongs to a lost history.
     pub fn count_skipped_generations(&self, first: u64, last: u64) -> u64 {
-        (self.extensions_v5.skipped_generations.iter())
+        (self.records.skipped_generations.iter())
             .filter(|skipped| first < skipped.start && skipped.end <= last)
             .map(|skipped| skipped.end - skipped.start)
             .sum()
@@ -54,7 +52,7 @@ impl CatalogState {
 
     /// Returns the nonce of the site's first commit in catalog format 4, which a restored site keeps.
     pub fn get_first_nonce(&self) -> Option<u128> {
-        (self.extensions_v4.lineage.first()).map(|branch| branch.nonce)
+        (self.records.lineage.first()).map(|branch| branch.nonce)
     }
 
     /// Returns the date of the latest loss of history, such as a `restore`, or 0.
@@ -75,7 +73,7 @@ impl CatalogState {
     /// Tells whether the current generation of `earlier` is part of this state's history. Unless
     /// [`Self::has_last_commit_of`] holds, it can err toward `true`.
     pub fn is_descendant_of(&self, earlier: &Self) -> bool {
-        let [lineage, earlier_lineage] = [self, earlier].map(|state| &state.extensions_v4.lineage);
+        let [lineage, earlier_lineage] = [self, earlier].map(|state| &state.records.lineage);
         let Some(later_branches) = lineage.strip_prefix(&earlier_lineage[..]) else {
             return false;
         };

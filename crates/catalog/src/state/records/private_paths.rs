@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, sync::Arc};
 use crate::state::{CatalogPath, CatalogState, Change};
 
 /// By the generation that has withdrawn them, the paths' common prefix and the paths.
-pub(super) type Withdrawals = Arc<BTreeMap<u64, (CatalogPath, Arc<[CatalogPath]>)>>;
+pub type Withdrawals = Arc<BTreeMap<u64, (CatalogPath, Arc<[CatalogPath]>)>>;
 
 impl CatalogState {
     /// Iterates over the private paths that were withdrawn after the retained `generation`.
     pub fn iter_private_paths(&self, generation: u64) -> impl Iterator<Item = &CatalogPath> {
         let later = self
-            .extensions_v5
+            .records
             .withdrawals
             .range(generation.saturating_add(1)..);
         later.flat_map(|(_, (_, paths))| paths.iter())
@@ -26,13 +26,13 @@ impl CatalogState {
         }));
         if !paths.is_empty() {
             let withdrawal = (CatalogPath::find_common_prefix(&paths), paths.into());
-            Arc::make_mut(&mut self.extensions_v5.withdrawals).insert(self.generation, withdrawal);
+            Arc::make_mut(&mut self.records.withdrawals).insert(self.generation, withdrawal);
         }
     }
 
     /// Discards the withdrawals that no retained generation precedes.
     pub(in crate::state) fn expire_private_paths(&mut self) {
-        let mut withdrawals = std::mem::take(&mut self.extensions_v5.withdrawals);
+        let mut withdrawals = std::mem::take(&mut self.records.withdrawals);
         Arc::make_mut(&mut withdrawals).retain(|number, (prefix, _)| {
             (self
                 .generations
@@ -41,6 +41,6 @@ impl CatalogState {
             .flat_map(|(generation, _)| self.iter_retained_prefixes(*generation))
             .any(|retained_prefix| retained_prefix.overlaps(prefix))
         });
-        self.extensions_v5.withdrawals = withdrawals;
+        self.records.withdrawals = withdrawals;
     }
 }

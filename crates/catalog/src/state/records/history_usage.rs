@@ -26,11 +26,11 @@ impl HistoryUsage {
 impl CatalogState {
     /// Counts the commits from catalog format 5.
     pub fn get_history_usage(&self, author: &str) -> HistoryUsage {
-        (self.extensions_v5.history_usage.get(author).copied()).unwrap_or_default()
+        (self.records.history_usage.get(author).copied()).unwrap_or_default()
     }
 
     pub(in crate::state) fn add_history_usage(&mut self, author: &str, added: HistoryUsage) {
-        let usages = Arc::make_mut(&mut self.extensions_v5.history_usage);
+        let usages = Arc::make_mut(&mut self.records.history_usage);
         let usage = usages.entry(author.into()).or_default();
         usage.path_count += added.path_count;
         usage.symlink_size = (usage.symlink_size + added.symlink_size).max(0);

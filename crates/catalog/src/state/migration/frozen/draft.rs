@@ -1,0 +1,521 @@
+//! The private copy of the site to which a publication applies its changes.
+
+use super::*;
+use crate::state::{
+    former_contents::FormerContents,
+    limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
+    path::split_path,
+    prefix_set::PrefixSet,
+    symlink_dates::TrackingLimits,
+    tree::{Kind, Node, UNIX_EPOCH_DATE, is_expiry_delay},
+};
+
+/// Each this many bytes of a change's path and target count as one more staged path.
+const BYTES_PER_PATH: usize = 256;
+
+#[derive(Clone)]
+pub struct Draft {
+    base: Arc<Site>,
+    site: Site,
+    /// The `created` date of new nodes. It exceeds every date in the part of `base` that changes.
+    date: u64,
+    /// The publisher's clock. It is `None` in catalog format 1, where files have no other date
+    /// than `created`.
+    time: Option<u64>,
+    /// Where a symlink was removed, or one that is not transparent was put.
+    symlink_paths: Arc<SortedMap<CatalogPath, ()>>,
+    /// The dates that new files would have if no symlink had ever been at or above their paths.
+    conditional_dates: Arc<SortedMap<CatalogPath, u64>>,
+    replaceable_prefixes: PrefixSet,
+    /// Changes of immutable, replaceable and held prefixes.
+    prefix_change_count: usize,
+    takedowns: BTreeMap<BlobRef, bool>,
+    has_expiry_delays: bool,
+    /// Files can then have the date 0, and their modification times below a former symlink.
+    pub is_opened_in_fifth_format: bool,
+    pub history_usage: HistoryUsage,
+}
+
+impl Draft {
+    pub fn new(base: &Arc<Site>, date: u64, time: Option<u64>) -> Self {
+        Self {
+            base: base.clone(),
+            site: Site::clone(base),
+            date,
+            time,
+            symlink_paths: Arc::default(),
+            conditional_dates: Arc::default(),
+            replaceable_prefixes: PrefixSet::default(),
+            prefix_change_count: 0,
+            takedowns: BTreeMap::new(),
+            has_expiry_delays: false,
+            is_opened_in_fifth_format: false,
+            history_usage: HistoryUsage::default(),
+        }
+    }
+
+    /// Returns the tree at `Begin`. The draft's size and its conflicts with confirmations depend on
+    /// the directories in it, also outside the publication's prefix.
+    pub fn get_base_tree(&self) -> &Tree {
+        &self.base.tree
+    }
+
+    /// Applies the rules that catalog format 3 adds for staging `change`. `removed_count` counts
+    /// the paths that the batch has replaced or removed.
+    pub fn check_change(
+        &self,
+        change: &Change,
+        is_archive: bool,
+        removed_count: &mut usize,
+    ) -> Result<(), Rejection> {
+        let path = match change {
+            Change::Put(path, _) | Change::PutFile(path, ..) | Change::Remove(path) => path,
+            Change::SetImmutable(..) | Change::SetHeld(..) | Change::AllowReplacement(_)
+                if self.prefix_change_count >= MAX_PREFIX_COUNT =>
+            {
+                return Err(Rejection::Refused(format!(
+                    "one command may name at most {MAX_PREFIX_COUNT} immutable or held prefixes"
+                )));
+            }
+            _ => return Ok(()),
+        };
+        if is_archive {
+            self.check_holds(path)?;
+        }
+        let content = change.get_entry().map(|entry| &entry.content);
+        match self.site.tree.0.get_node(path.as_bytes()) {
+            Some(old) if Some(&old.to_entry().content) != content => {
+                self.check_removal(path, old, removed_count)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies the rules that catalog format 4 adds: a publish may not make a held path immutable or
+    /// mutable, and a removed symlink counts as an immutable path's former content.
+    pub fn check_immutability(&self, change: &Change, is_archive: bool) -> Result<(), Rejection> {
+        match change {
+            Change::SetImmutable(prefix, is_immutable)
+                if is_archive
+                    && self.base.immutable_prefixes.as_set().contains(prefix) != *is_immutable =>
+            {
+                self.check_holds(prefix)
+            }
+            Change::Put(path, entry) | Change::PutFile(path, entry, _)
+                if self.replaces_removed_symlink(path, &entry.content) =>
+            {
+                self.check_replacement(path)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn replaces_removed_symlink(&self, path: &CatalogPath, content: &Content) -> bool {
+        self.site.symlink_targets.get(path).is_some_and(|targets| {
+            self.site.tree.0.get_node(path.as_bytes()).is_none()
+                && self.site.get_former_content(path).is_none()
+                && !matches!(content, Content::Symlink(target) if targets.get(target).is_some())
+        })
+    }
+
+    /// Fails unless `path` may get other content than it has had.
+    fn check_replacement(&self, path: &CatalogPath) -> Result<(), Rejection> {
+        if self.site.overlaps_immutable_prefix(path)
+            && (self.replaceable_prefixes.find_containing(path.as_bytes())).is_none()
+        {
+            return Err(Rejection::Immutable(path.clone()));
+        }
+        Ok(())
+    }
+
+    fn check_holds(&self, path: &CatalogPath) -> Result<(), Rejection> {
+        match self.site.holds.find_overlapping(path) {
+            Some(held) => Err(Rejection::Refused(format!(
+                "{held} is held, and this publish would change {path}; nothing was changed. \
+                 `splitkey hold --release {held}` ends the hold"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn check_removal(
+        &self,
+        path: &CatalogPath,
+        node: &Node,
+        removed_count: &mut usize,
+    ) -> Result<(), Rejection> {
+        // Each version would advance the path's date by a second, beyond the catalog's latest date.
+        if node.created == self.date {
+            return Err(Rejection::Refused(format!(
+                "the change of {path} replaces what the same publication has written"
+            )));
+        }
+        *removed_count += 1;
+        if *removed_count > MAX_REMOVED_PATHS_PER_BATCH {
+            return Err(Rejection::Refused(format!(
+                "with {path}, one batch of changes removes more than \
+                 {MAX_REMOVED_PATHS_PER_BATCH} paths; remove the paths below it first"
+            )));
+        }
+        let directory = node.as_directory().into_iter();
+        (directory.flat_map(|directory| directory.children.iter()))
+            .try_for_each(|(_, child)| self.check_removal(path, child, removed_count))
+    }
+
+    /// Returns the blob that `change` adds.
+    pub fn apply_change(&mut self, change: &Change) -> Result<Option<BlobRef>, Rejection> {
+        match change {
+            Change::Put(path, _) | Change::PutFile(path, ..) | Change::Remove(path)
+                if path.is_root() =>
+            {
+                return Err(Rejection::RootChanged);
+            }
+            Change::Put(path, entry) => return self.put_entry(path, entry, &Default::default()),
+            Change::PutFile(path, entry, attributes) => {
+                return self.put_entry(path, entry, attributes);
+            }
+            Change::Remove(path) => {
+                if let Some(old) = self.site.tree.0.get_node(path.as_bytes()).cloned() {
+                    self.record_removal(path, &old);
+                    self.set_node(path, None, self.date)?;
+                }
+            }
+            Change::SetImmutable(prefix, is_immutable) => {
+                self.prefix_change_count += 1;
+                (self.site.immutable_prefixes).set_membership(prefix, *is_immutable);
+            }
+            Change::SetHeld(prefix, is_held) => {
+                self.prefix_change_count += 1;
+                self.site.holds.set_membership(prefix, *is_held);
+            }
+            Change::AllowReplacement(prefix) => {
+                self.prefix_change_count += 1;
+                self.replaceable_prefixes.set_membership(prefix, true);
+            }
+            Change::MarkPrivate(_) | Change::MarkUncompared(_) => {}
+            Change::SetTakenDown(blob, is_taken_down) => {
+                self.takedowns.insert(*blob, *is_taken_down);
+            }
+            #[allow(unreachable_patterns, reason = "later changes need no arm here")]
+            _ => return Err(describe_later_command()),
+        }
+        Ok(None)
+    }
+
+    /// Like [`Self::apply_change`], and adds the change's memory to `path_count`, in paths: itself,
+    /// the parents that it creates, and the files that it removes.
+    pub fn apply_counted_change(
+        &mut self,
+        change: &Change,
+        path_count: &mut u64,
+    ) -> Result<Option<BlobRef>, Rejection> {
+        let path = change.get_path().map_or(&[][..], CatalogPath::as_bytes);
+        let target_length = match change.get_entry().map(|entry| &entry.content) {
+            Some(Content::Symlink(target)) => target.len(),
+            _ => 0,
+        };
+        let root = &self.site.tree.0;
+        let parent_ends = Vec::from_iter((0..path.len()).filter(|index| path[*index] == b'/'));
+        let missing_count = parent_ends.len()
+            - parent_ends.partition_point(|end| root.get_node(&path[..*end]).is_some());
+        let file_count = self.site.tree.get_totals().file_count;
+        let blob = self.apply_change(change)?;
+        *path_count += (1 + missing_count + (path.len() + target_length) / BYTES_PER_PATH) as u64
+            + file_count.saturating_sub(self.site.tree.get_totals().file_count);
+        Ok(blob)
+    }
+
+    /// Turns the staged expiry delays into times, for a commit at Unix time `time`.
+    pub fn start_expiry_delays(&mut self, time: u64) {
+        if self.has_expiry_delays {
+            let time = u32::try_from(time).unwrap_or(u32::MAX);
+            Arc::make_mut(&mut self.site.tree.0).start_expiry_delays(time);
+        }
+    }
+
+    /// Returns for each blob that a change names whether it is to be taken down.
+    pub fn get_takedowns(&self) -> &BTreeMap<BlobRef, bool> {
+        &self.takedowns
+    }
+
+    pub fn lifts_takedown(&self) -> bool {
+        self.takedowns.values().any(|is_taken_down| !is_taken_down)
+    }
+
+    fn set_node(
+        &mut self,
+        path: &CatalogPath,
+        node: Option<Node>,
+        date: u64,
+    ) -> Result<(), Rejection> {
+        Arc::make_mut(&mut self.site.tree.0)
+            .set_node(path.as_bytes(), node, date)
+            .ok_or_else(|| Rejection::ParentNotDirectory(path.clone()))
+    }
+
+    fn record_removal(&mut self, path: &CatalogPath, node: &Node) {
+        let (draft_date, records_dates) = (self.date, self.time.is_some());
+        let get_date = |node: &Node| get_final_date(node, draft_date).filter(|_| records_dates);
+        for path in self
+            .site
+            .record_removed_subtree(path, node, get_date, &mut self.history_usage)
+        {
+            Arc::make_mut(&mut self.symlink_paths).insert(path, ());
+        }
+    }
+
+    /// Charges a path's removal when it gets an expiry time, because the leader makes that removal.
+    fn charge_expiry(&mut self, path: &CatalogPath, entry: &Entry, had_expiry: bool) {
+        let sign = i64::from(entry.expires_at.is_some()) - i64::from(had_expiry);
+        if let Content::Symlink(target) = &entry.content {
+            self.history_usage.symlink_size +=
+                sign * HistoryUsage::measure_symlink(path.as_bytes(), target);
+        } else if sign > 0 && self.site.get_former_content(path).is_none() {
+            self.history_usage.path_count += 1;
+        }
+    }
+
+    fn put_entry(
+        &mut self,
+        path: &CatalogPath,
+        entry: &Entry,
+        attributes: &FileAttributes,
+    ) -> Result<Option<BlobRef>, Rejection> {
+        self.has_expiry_delays |= entry.expires_at.is_some_and(is_expiry_delay);
+        let old = self.site.tree.0.get_node(path.as_bytes()).cloned();
+        if let Some(old) = &old
+            && old.to_entry().content == entry.content
+        {
+            self.charge_expiry(path, entry, old.get_expiry().is_some());
+            if old.to_entry() != *entry {
+                // Clients cannot see an expiry time, so no date changes.
+                self.set_node(path, Some(old.clone().with_expiry(entry.expires_at)), 0)?;
+            }
+            return Ok(None);
+        }
+        let former = self.site.get_former_content(path);
+        if old.is_some() || former.is_some_and(|former| !former.matches(&entry.content)) {
+            self.check_replacement(path)?;
+        }
+        let mut node = Node::new(entry.clone(), self.date);
+        match &entry.content {
+            Content::File(_) => {
+                node.sha256 = attributes.sha256.unwrap_or_default();
+                match self.choose_file_date(path, entry, attributes, old.as_ref()) {
+                    Some(date) if old.is_none() && self.site.has_symlink_history(path) => {
+                        Arc::make_mut(&mut self.conditional_dates).insert(path.clone(), date);
+                    }
+                    date => node.date = date.unwrap_or_default(),
+                }
+            }
+            Content::Symlink(target) => {
+                let mut names = split_path(target).skip_while(|name| *name == b"..");
+                if self.time.is_some()
+                    && old.is_none()
+                    && former.is_none()
+                    && !self.site.has_symlink_history(path)
+                    // What precedes such a component could have been a symlink.
+                    && names.all(|name| name != b"..")
+                {
+                    node.set_transparent();
+                } else {
+                    Arc::make_mut(&mut self.symlink_paths).insert(path.clone(), ());
+                }
+                if !self.site.record_symlink_target(path, target) {
+                    self.history_usage.symlink_size -=
+                        HistoryUsage::measure_symlink(path.as_bytes(), target);
+                }
+            }
+            Content::Directory => {}
+        }
+        if let Some(old) = &old {
+            self.record_removal(path, old);
+        }
+        self.charge_expiry(path, entry, false);
+        self.set_node(path, Some(node), self.date)?;
+        Ok(entry.content.as_blob().copied())
+    }
+
+    /// Returns `None` if the path's earlier dates are unknown, so that only `created` is safe.
+    fn choose_file_date(
+        &self,
+        path: &CatalogPath,
+        entry: &Entry,
+        attributes: &FileAttributes,
+        old: Option<&Node>,
+    ) -> Option<u64> {
+        let time = self.time?;
+        let previous_date = match old {
+            Some(old) => get_final_date(old, self.date)?,
+            None => match self.site.get_former_content(path) {
+                None if self.is_opened_in_fifth_format
+                    && (attributes.modified, self.site.min_date) == (Some(0), 0) =>
+                {
+                    return Some(UNIX_EPOCH_DATE);
+                }
+                None => 0,
+                Some(former) if former.date == 0 => return None,
+                Some(former) if former.matches(&entry.content) => return Some(former.date),
+                Some(former) => former.date,
+            },
+        };
+        let earliest_date = previous_date.max(self.site.min_date) + 1;
+        let is_safe = |modified: &u64| (earliest_date..=time).contains(modified);
+        Some((attributes.modified.filter(is_safe)).unwrap_or(time.max(earliest_date)))
+    }
+
+    /// Tells whether [`Self::merge_into`] would change `current`.
+    pub fn differs_from(&self, current: &Site, prefix: Option<&CatalogPath>) -> bool {
+        !Arc::ptr_eq(&self.site.tree.0, &self.base.tree.0)
+            || (self.takedowns.iter())
+                .any(|(blob, is_taken_down)| current.takedowns.contains(blob) != *is_taken_down)
+            || prefix.is_some_and(|prefix| {
+                (self.site.immutable_prefixes).differs_within(&current.immutable_prefixes, prefix)
+                    || self.site.holds.differs_within(&current.holds, prefix)
+            })
+    }
+
+    /// Tells whether this draft may change anything at or below `prefix` but outside `ignored_paths`.
+    pub fn has_changes_within(&self, prefix: &CatalogPath, ignored_paths: &[CatalogPath]) -> bool {
+        let (base, site, root) = (&self.base, &self.site, CatalogPath::default());
+        let has_other_entry =
+            |path: &CatalogPath| site.tree.get_entry(path) != base.tree.get_entry(path);
+        let mut tree = site.tree.clone();
+        for path in ignored_paths {
+            // `copy_subtree` would restore a removed parent.
+            if path
+                .split_last()
+                .is_none_or(|(parent, _)| has_other_entry(&parent))
+            {
+                return true;
+            }
+            tree.copy_subtree(path, &base.tree);
+        }
+        let has_other_members = |new: &PrefixSet, old: &PrefixSet| {
+            new.differs_within(old, &root)
+                && new
+                    .as_set()
+                    .symmetric_difference(old.as_set())
+                    .any(|member| {
+                        member.overlaps(prefix)
+                            && !ignored_paths.iter().any(|path| path.contains(member))
+                    })
+        };
+        has_other_entry(prefix)
+            || has_other_members(&site.immutable_prefixes, &base.immutable_prefixes)
+            || has_other_members(&site.holds, &base.holds)
+            || (tree.visit_differences(&base.tree, prefix, &root, |_, _| ControlFlow::Break(())))
+                .is_break()
+    }
+
+    /// Tells whether this draft adds or removes an immutable prefix at or below `prefix`.
+    pub fn changes_immutability_within(&self, prefix: &CatalogPath) -> bool {
+        (self.site.immutable_prefixes).differs_within(&self.base.immutable_prefixes, prefix)
+    }
+
+    /// Fails if the changes below `prefix` take the immutable prefixes or the holds that `current`
+    /// has within `granted_prefix` past their limit.
+    pub fn check_prefix_counts(
+        &self,
+        current: &Site,
+        prefix: &CatalogPath,
+        granted_prefix: &CatalogPath,
+    ) -> Result<(), Rejection> {
+        for (new, old, kind) in [
+            (
+                &self.site.immutable_prefixes,
+                &current.immutable_prefixes,
+                "immutable prefixes",
+            ),
+            (&self.site.holds, &current.holds, "holds"),
+        ] {
+            let [new_count, old_count] = [new, old].map(|set| set.iter_within(prefix).count());
+            let added_count = new_count.saturating_sub(old_count);
+            if added_count > 0
+                && old.iter_within(granted_prefix).count() + added_count > MAX_PREFIX_COUNT
+            {
+                return Err(Rejection::Refused(format!(
+                    "{granted_prefix} may have at most {MAX_PREFIX_COUNT} {kind}; name their \
+                     parent directories instead"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `current` with this draft's changes, which are all at or below `prefix`. Nothing
+    /// there may have changed since the draft's base. New nodes get at least `min_date`. `limits`
+    /// applies from `format` 3.
+    pub fn merge_into(
+        self,
+        current: &Site,
+        prefix: Option<&CatalogPath>,
+        min_date: u64,
+        limits: &CommitLimits,
+        format: FormatVersion,
+    ) -> Site {
+        if self.time.is_none() {
+            // Such a draft conflicts with every other change, but a new format may have advanced the listings' dates.
+            let mut site = self.site;
+            if format >= FormatVersion::SIXTH {
+                site.takedowns_changed_at = current.get_latest_date() + 1;
+            }
+            return site;
+        }
+        let date = (self.date.max(min_date)).max(current.get_latest_date() + 1);
+        let mut merged = current.clone();
+        for (blob, is_taken_down) in &self.takedowns {
+            let takedowns = Arc::make_mut(&mut merged.takedowns);
+            match is_taken_down {
+                true => takedowns.insert(*blob),
+                false => takedowns.remove(blob),
+            };
+            merged.takedowns_changed_at = date;
+        }
+        let Some(prefix) = prefix else {
+            return merged;
+        };
+        let Site {
+            tree,
+            former_contents,
+            symlink_targets,
+            immutable_prefixes,
+            holds,
+            ..
+        } = self.site;
+        merged.tree.replace_subtree(prefix, tree, self.date, date);
+        merged.former_contents = Arc::new(FormerContents::merge(
+            &self.base.former_contents,
+            &former_contents,
+            &current.former_contents,
+        ));
+        merged.symlink_targets = SortedMap::merge(
+            &self.base.symlink_targets,
+            symlink_targets,
+            merged.symlink_targets,
+        );
+        (merged.immutable_prefixes).replace_within(&immutable_prefixes, prefix);
+        merged.holds.replace_within(&holds, prefix);
+        let symlink_paths = (self.symlink_paths.iter().map(|(path, ())| path.clone()))
+            .filter(|path| {
+                format < FormatVersion::SIXTH || !merged.carry_over_transparency(current, path)
+            })
+            .collect();
+        let limits = (format >= FormatVersion::THIRD).then(|| TrackingLimits {
+            own_prefix: limits.granted_prefix.as_ref().unwrap_or(prefix),
+            max_step_count: limits.max_symlink_step_count,
+            counts_bytes: format >= FormatVersion::FOURTH,
+        });
+        if self.is_opened_in_fifth_format {
+            merged.set_dates_below_former_symlinks(current, &self.conditional_dates);
+        }
+        merged.update_symlink_dates(current, &symlink_paths, limits);
+        merged
+    }
+}
+
+/// Returns `None` unless `node` is a file whose date the commit of its draft cannot raise.
+fn get_final_date(node: &Node, draft_date: u64) -> Option<u64> {
+    let is_final = node.date != 0 || node.created != draft_date;
+    (matches!(node.kind, Kind::File(..)) && is_final).then(|| node.get_file_date())
+}

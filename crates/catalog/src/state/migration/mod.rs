@@ -1,0 +1,109 @@
+//! Catalogs in formats 1 to 6, and their one-way migration to format 7.
+//!
+//! Every log starts in the [frozen](frozen) state machine. While it runs, the fields of
+//! [`CatalogState`] are a view of it, which serves every read. The first command that needs format 7
+//! makes that view the state, and only the live state machine applies commands from then on.
+
+mod command_formats;
+mod conversion;
+mod frozen;
+
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+
+pub(super) use frozen::FrozenState;
+use splitkey_store::BlobRef;
+
+use super::{CatalogState, Command, FormatVersion, Outcome};
+
+/// The state before the first entry of a log.
+impl Default for CatalogState {
+    fn default() -> Self {
+        Self::from_frozen(Arc::default())
+    }
+}
+
+impl CatalogState {
+    /// Returns an empty catalog in the latest format.
+    pub fn new() -> Self {
+        let mut state = Self::default();
+        state.raise_to_seventh_format();
+        state
+    }
+
+    pub fn get_format_version(&self) -> FormatVersion {
+        (self.frozen.as_ref()).map_or(FormatVersion::LATEST, |frozen| frozen.format_version)
+    }
+
+    /// Applies `command` in the frozen state machine, or returns it for the live one.
+    pub(super) fn apply_in_earlier_format(
+        &mut self,
+        command: Command,
+    ) -> ControlFlow<Outcome, Command> {
+        if self.frozen.is_some() && command.get_format_version() >= FormatVersion::SEVENTH {
+            self.raise_to_seventh_format();
+        }
+        let Some(mut frozen) = self.frozen.take() else {
+            return ControlFlow::Continue(command);
+        };
+        // While the view shares the frozen state's parts, each change would copy them.
+        *self = Self::default();
+        let outcome = Arc::make_mut(&mut frozen).apply(command);
+        *self = Self::from_frozen(frozen);
+        ControlFlow::Break(outcome)
+    }
+
+    pub(super) fn raise_to_seventh_format(&mut self) {
+        if let Some(mut frozen) = self.frozen.take() {
+            // The conversion needs what the raises to the earlier formats record. They reject nothing
+            // that the conversion does not make conflict.
+            let _ = Arc::make_mut(&mut frozen).apply(Command::RaiseFormat(FormatVersion::SIXTH));
+            *self = Self::from_frozen(frozen.clone());
+            self.frozen = None;
+            self.rebuild_drafts(frozen.clone_base_trees());
+        }
+    }
+
+    /// Like [`Self::apply`], for the log entry at `(term, index)`.
+    pub(crate) fn apply_entry(&mut self, command: Command, position: (u64, u64)) -> Outcome {
+        let previous_format = self.get_format_version();
+        let outcome = self.apply(command);
+        // Later requests are from a lost log: `restore` of release 0.3.0 kept them.
+        if previous_format < FormatVersion::FIFTH
+            && self.get_format_version() >= FormatVersion::FIFTH
+        {
+            Arc::make_mut(&mut self.records.last_requests)
+                .retain(|_, id| (id.term, id.index) <= position);
+            if let Some(frozen) = &mut self.frozen {
+                Arc::make_mut(frozen).extensions_v3.last_requests =
+                    self.records.last_requests.clone();
+            }
+        }
+        outcome
+    }
+
+    /// Whether a command may name its author without raising the format.
+    pub fn supports_authorization(&self) -> bool {
+        self.get_format_version() >= FormatVersion::FIFTH
+    }
+
+    /// Like [`Self::get_lifted_blobs`], also before catalog format 5, where it reads every generation.
+    pub fn list_lifted_blobs(&self) -> Arc<BTreeSet<BlobRef>> {
+        let mut state = self.clone();
+        if self.get_format_version() < FormatVersion::FIFTH {
+            state.raise_to_seventh_format();
+        }
+        state.records.lifted_blobs
+    }
+
+    pub fn has_third_format(&self) -> bool {
+        self.get_format_version() >= FormatVersion::THIRD
+    }
+
+    pub fn has_fifth_format(&self) -> bool {
+        self.get_format_version() >= FormatVersion::FIFTH
+    }
+
+    pub fn has_sixth_format(&self) -> bool {
+        self.get_format_version() >= FormatVersion::SIXTH
+    }
+}

@@ -1,0 +1,147 @@
+//! Replicated state beside the tree, and the commands that change it.
+//!
+//! Each subject has a file here with its types and an `impl CatalogState` that reads and changes
+//! them, a field in [`Records`], and variants at the end of [`ExtensionCommand`]. The snapshot and
+//! the upgrade gate then cover it. A field has its default value in a migrated catalog.
+
+mod authorization;
+pub mod confirmations;
+pub mod date_leads;
+pub mod history_usage;
+mod lifted_blobs;
+pub mod lineage;
+pub mod placements;
+pub mod private_paths;
+pub mod read_groups;
+mod repeated_uploads;
+pub mod request_order;
+pub mod site_settings;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use placements::PlacementRecord;
+use serde::{Deserialize, Serialize};
+use splitkey_link::Placement;
+use splitkey_store::BlobRef;
+
+use super::{
+    CatalogPath, CatalogState, Command, HistoryUsage, OrderedCommand, Outcome, ReadGroupCommand,
+    ReadGroups, Rejection, SettingsUpdate,
+};
+
+/// Each field must be cheap to clone.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Records {
+    // The cluster.
+    pub placements: placements::Placements,
+    pub read_groups: ReadGroups,
+    pub revoked_edges: Arc<BTreeSet<String>>,
+    pub last_requests: request_order::LastRequests,
+    pub request_authors: request_order::RequestAuthors,
+
+    // Responses.
+    pub settings: site_settings::Settings,
+    pub accurate_dates: date_leads::AccurateDates,
+
+    // Blobs.
+    /// See [`CatalogState::get_durability_epoch`].
+    pub durability_epoch: u64,
+    pub lifted_blobs: Arc<BTreeSet<BlobRef>>,
+    pub repeated_uploads: Arc<BTreeSet<BlobRef>>,
+
+    // Commits.
+    pub lineage: lineage::Lineage,
+    /// The numbers that the first commit after each loss of history has skipped.
+    pub skipped_generations: Arc<Vec<Range<u64>>>,
+    pub confirmations: confirmations::Confirmations,
+    /// The numbers of the confirmations that name an immutable or mutable prefix among their uncompared paths.
+    pub immutability_confirmations: Arc<BTreeSet<u64>>,
+    pub withdrawals: private_paths::Withdrawals,
+    /// By author.
+    pub history_usage: Arc<BTreeMap<String, HistoryUsage>>,
+    /// The number of `ExpireListedGenerations` commands.
+    pub expiry_count: u64,
+    /// The archives that had generations after the last expiry, which may have taken their publishes.
+    pub archives: Arc<BTreeSet<CatalogPath>>,
+    /// By generation, the prefixes for which it is retained besides its `retained_prefix`.
+    pub further_retained_prefixes: Arc<BTreeMap<u64, Vec<CatalogPath>>>,
+}
+
+/// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ExtensionCommand {
+    AssignPlacement(String, Placement),
+    PinPlacement(String, Placement),
+    ReadGroups(ReadGroupCommand),
+    /// For catalog format 2. `roots` repeats the text's roots per host name.
+    SetSiteSettings {
+        text: Arc<str>,
+        roots: BTreeMap<String, String>,
+    },
+    Ordered(OrderedCommand),
+    UpdateSiteSettings(SettingsUpdate),
+    /// Applies `command` unless the credential with `revocation_key` is revoked.
+    Authorized {
+        revocation_key: String,
+        command: Box<Command>,
+    },
+    /// Records that a majority of the voters had these blobs at `takedown_version`, or that they were
+    /// not retained.
+    RecordStoredBlobs {
+        blobs: Vec<BlobRef>,
+        takedown_version: u64,
+    },
+    /// Records that an origin is about to store an upload of these retained blobs.
+    RecordRepeatedUploads(Vec<BlobRef>),
+}
+
+impl ExtensionCommand {
+    /// Returns whether read groups must acknowledge a `Prepare` before it. It then fails while a
+    /// whole group is silent.
+    fn changes_responses(&self) -> bool {
+        match self {
+            Self::AssignPlacement(..)
+            | Self::PinPlacement(..)
+            | Self::RecordStoredBlobs { .. }
+            | Self::RecordRepeatedUploads(_) => false,
+            Self::Authorized { command, .. } => command.needs_prepare(),
+            Self::Ordered(ordered) => {
+                (ordered.command.as_deref()).is_some_and(Command::needs_prepare)
+            }
+            Self::ReadGroups(command) => matches!(command, ReadGroupCommand::SetLayout(_)),
+            Self::SetSiteSettings { .. } | Self::UpdateSiteSettings(_) => true,
+        }
+    }
+}
+
+impl CatalogState {
+    pub(super) fn apply_extension_command(&mut self, command: ExtensionCommand) -> Outcome {
+        match command {
+            ExtensionCommand::AssignPlacement(edge, placement) => {
+                self.record_placement(edge, PlacementRecord::Assigned(placement))
+            }
+            ExtensionCommand::PinPlacement(edge, placement) => {
+                self.record_placement(edge, PlacementRecord::Pinned(placement))
+            }
+            ExtensionCommand::Authorized {
+                revocation_key,
+                command,
+            } => self.apply_authorized_command(revocation_key, *command),
+            ExtensionCommand::RecordStoredBlobs {
+                blobs,
+                takedown_version,
+            } => self.record_stored_blobs(&blobs, takedown_version),
+            ExtensionCommand::RecordRepeatedUploads(blobs) => self.record_repeated_uploads(blobs),
+            ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
+            ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
+            ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),
+            ExtensionCommand::SetSiteSettings { .. } => Err(Rejection::Refused(
+                "the catalog format was raised meanwhile; repeat the command".into(),
+            )),
+        }
+    }
+}
