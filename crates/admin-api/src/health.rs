@@ -1,4 +1,4 @@
-//! What an origin reports about its ability to serve. Release 0.2.0 has none of these routes.
+//! What an origin reports about its ability to serve.
 
 use std::{
     collections::BTreeMap,
@@ -25,7 +25,7 @@ impl Rpc for GetHealth {
     type Reply = HealthReport;
 }
 
-/// Tells whether the last minute's refusals continue. Release 0.3.0 lacks it.
+/// Tells whether the last minute's refusals continue.
 pub struct GetLatestRequests;
 
 impl GetLatestRequests {
@@ -42,7 +42,7 @@ impl Rpc for GetLatestRequests {
     type Reply = RequestSample;
 }
 
-/// Returns why the origin's blob store is unusable, if it is. Release 0.3.0 lacks it.
+/// Returns why the origin's blob store is unusable, if it is.
 pub struct GetDiskFault;
 
 impl Rpc for GetDiskFault {

@@ -64,14 +64,6 @@ impl RateHistory {
         }
     }
 
-    /// Adds the minutes that `origin` has reported without their sampled seconds, as release 0.2.0 does.
-    pub(crate) fn set_points(&mut self, origin: &str, points: &[HistoryPoint]) {
-        let minutes = self.0.entry(origin.into()).or_default();
-        for point in points {
-            (minutes.entry(point.unix_time)).or_insert((MINUTE_SECONDS as f64, *point));
-        }
-    }
-
     /// Oldest first.
     pub fn list_points(&self, origin: &str) -> Vec<HistoryPoint> {
         let minutes = self.0.get(origin).into_iter().flatten();

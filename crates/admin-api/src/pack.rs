@@ -172,10 +172,9 @@ pub fn store_pack<Reservation>(
     blobs: Vec<BlobRef>,
     mut input: impl BufRead,
     store: &BlobStore,
-    may_use_pack_file: bool,
     reserve_space: impl Fn(u64) -> io::Result<Reservation>,
 ) -> io::Result<Vec<BlobRef>> {
-    let mut batch = BatchWriter::create(store, if may_use_pack_file { &blobs } else { &[] })?;
+    let mut batch = BatchWriter::create(store, &blobs)?;
     let result = blobs.iter().try_for_each(|&blob| {
         let _reservation = reserve_space(blob.size)?;
         batch.write_blob(blob, |output| {

@@ -42,7 +42,7 @@ pub const UPLOAD_ROUTE: Route = declare_upload_route("/admin/publishing/upload")
 pub const UPLOAD_STRIPE_ROUTE: Route = declare_upload_route("/admin/publishing/upload-stripe");
 /// Takes a list of blobs and returns their pack.
 pub const DOWNLOAD_ROUTE: Route = declare_route("/admin/publishing/download");
-/// Returns an empty header, a snapshot of the catalog and, after release 0.3.0, the history of its log.
+/// Returns an empty header, a snapshot of the catalog and the history of its log.
 pub const SNAPSHOT_ROUTE: Route = Route {
     roles: &[Role::Admin],
     ..declare_route("/admin/publishing/snapshot")
@@ -166,17 +166,11 @@ define_requests! {
     "space": CheckSpace { size: u64 } -> ();
     /// Ends a publication, but keeps its uploads for a retry.
     "abandon": Abandon { id: PublicationId } -> ();
-
-    // Origins of release 0.2.0 answer the following requests with status 404.
-
     /// Returns the generations that are retained only for one archive, each with its prefix.
     "retained-prefixes": GetRetainedPrefixes {} -> BTreeMap<u64, CatalogPath>;
     "holds": GetHolds {} -> BTreeSet<CatalogPath>;
     /// Returns the paths of `blobs` after path `after`, in pages like those of [`List`].
     "paths": FindPaths { generation: u64, blobs: Vec<BlobRef>, after: CatalogPath } -> Vec<CatalogPath>;
-
-    // Origins of release 0.3.0 answer the following requests with status 404 too.
-
     /// Returns the blobs that this origin lacks. With `should_repair`, it also schedules their repair.
     "absent": FindAbsent { blobs: Vec<BlobRef>, should_repair: bool } -> Vec<BlobRef>;
     /// Returns the archives by which generations are retained.
@@ -193,18 +187,9 @@ define_requests! {
 }
 
 impl FindAbsent {
-    /// Sends [`FindMissing`] instead to an `origin` of a release up to 0.3.0. Returns `None` on failure.
+    /// Returns `None` on failure.
     pub async fn send_to(self, client: &rpc::Client, origin: &Endpoint) -> Option<Vec<BlobRef>> {
-        let reply = match client.invoke(Call::<Self>::default(), origin, &self).await {
-            Err(rpc::Error::Status {
-                status: http::StatusCode::NOT_FOUND,
-                ..
-            }) => {
-                let request = FindMissing { blobs: self.blobs };
-                (client.invoke(Call::<FindMissing>::default(), origin, &request)).await
-            }
-            reply => reply,
-        };
+        let reply = client.invoke(Call::<Self>::default(), origin, &self).await;
         reply.ok()?.ok()
     }
 }

@@ -182,12 +182,12 @@ pub struct OriginStatus {
     /// Whether the site's `history` includes this origin.
     pub has_history: bool,
     /// The committed part of the tag capacity. Like the following fields, `None` if the origin is
-    /// unreachable or runs release 0.2.0.
+    /// unreachable.
     pub demand_ratio: Option<f64>,
     pub catch_up: Option<CatchUpProgress>,
     pub unrepaired_blobs: Option<usize>,
     pub recent_requests: Option<RequestCounts>,
-    /// Why the blob store is unusable. Release 0.3.0 does not report it.
+    /// Why the blob store is unusable.
     pub disk_fault: Option<String>,
 }
 
@@ -243,10 +243,10 @@ pub struct Reply {
     pub report: Result<OriginReport, String>,
     /// Empty if the origin is unreachable.
     pub evidence: EvidenceReport,
-    /// `None` if the origin is unreachable or runs release 0.2.0, when `history` is empty too.
+    /// `None` if the origin is unreachable, when `history` is empty too.
     pub health: Option<HealthReport>,
     pub history: RateHistory,
-    /// `None` if the origin is unreachable or runs release 0.3.0.
+    /// `None` if the origin is unreachable.
     pub latest_requests: Option<RequestSample>,
     pub disk_fault: Option<String>,
 }
@@ -377,7 +377,6 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
     let mut history = RateHistory::default();
     for reply in replies {
         history.merge_copy(&reply.history);
-        history.set_points(&reply.origin.name, &reply.evidence.history);
     }
     let mut status = SiteStatus {
         time,

@@ -128,7 +128,7 @@ impl SiteStatus {
             self.format_origins(|origin| origin.is_reachable() && origin.recent_requests.is_none())
         {
             let text =
-                format!("refusals and missing files on {names}; release 0.2.0 reports neither");
+                format!("refusals and missing files on {names}, for lack of a health report");
             notes.push(("Not checked", text));
         }
         notes

@@ -39,7 +39,7 @@ pub struct OriginConfig {
     pub drain_timeout: Duration,
     /// Origins of one region prove freshness among themselves; see docs/replication.md.
     pub region: Option<String>,
-    /// A key of release 0.2.0, which only causes a warning.
+    /// An obsolete key, which only causes a warning.
     #[serde(default, skip_serializing)]
     pub concentrate_load: Option<bool>,
     /// Private key of the cluster CA, with which this origin renews credentials.

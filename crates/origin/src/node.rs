@@ -269,8 +269,10 @@ impl OriginNode {
             move |protocol, peer, stream| {
                 match protocol {
                     Protocol::Relay => stream_relay.accept_link(peer, stream),
-                    Protocol::Consensus => stream_revocations
-                        .watch_connection(peer, stream_catalog.serve_connection(stream)),
+                    Protocol::Consensus => {
+                        let task = stream_catalog.serve_connection(peer.name.clone(), stream);
+                        stream_revocations.watch_connection(peer, task)
+                    }
                     // The listener serves HTTP itself.
                     Protocol::Http | Protocol::Fill => {}
                 }

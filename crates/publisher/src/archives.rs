@@ -28,10 +28,7 @@ impl Archives {
 impl Planner<'_> {
     /// Like [`Self::list_archives`], but also with those that only enclosing commands still change.
     pub(super) async fn list_recorded_archives(self) -> Result<Archives> {
-        match self.session.call_if_supported(GetArchives {}).await? {
-            Some(archives) => Ok(Archives(archives)),
-            None => self.list_archives().await,
-        }
+        Ok(Archives(self.session.call(GetArchives {}).await?))
     }
 
     /// Returns the archives of all retained generations.
@@ -40,11 +37,11 @@ impl Planner<'_> {
             self.session.call(GetProvenances {
                 first_generation: 0
             }),
-            self.session.call_if_supported(GetRetainedPrefixes {})
+            self.session.call(GetRetainedPrefixes {})
         )?;
         let published = (provenances.into_values())
             .filter_map(|provenance| provenance.prefix.filter(|_| provenance.is_archive));
-        let retained = retained_prefixes.unwrap_or_default().into_values();
+        let retained = retained_prefixes.into_values();
         Ok(Archives(published.chain(retained).collect()))
     }
 }

@@ -68,15 +68,7 @@ impl Session {
         let reader_lock = &Arc::new(Mutex::new(()));
         self.run_transfer_with_failover(|origin, activity| async move {
             let reader_guard = reader_lock.clone().lock_owned().await;
-            let reply = pack::request_body(&self.client, origin, route, request).await;
-            let body = reply.map_err(|error| match PublishError::from(error) {
-                // Another origin may be upgraded already.
-                error if error.is_unknown_route() => {
-                    rpc::Error::Transport("the origin's release is too old for this command".into())
-                        .into()
-                }
-                error => error,
-            })?;
+            let body = pack::request_body(&self.client, origin, route, request).await?;
             // Dropping this attempt ends the body, and with it the reader.
             let cancellation = CancellationToken::new();
             let _cancellation_guard = cancellation.clone().drop_guard();

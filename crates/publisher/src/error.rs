@@ -41,8 +41,6 @@ pub enum PublishError {
     InvalidRequest(String),
     #[error(transparent)]
     InvalidPath(#[from] InvalidPath),
-    #[error("this command needs upgraded origins: {0}")]
-    NotUpgraded(&'static str),
     /// One request to one origin failed.
     #[error(transparent)]
     Rpc(#[from] rpc::Error),
@@ -88,7 +86,8 @@ impl PublishError {
         }
     }
 
+    /// Whether the origin's release lacks the request's route.
     pub fn is_unknown_route(&self) -> bool {
-        matches!(self, Self::Rpc(rpc::Error::Status { status, .. }) if *status == StatusCode::NOT_FOUND)
+        matches!(self, Self::Rpc(error) if error.is_unknown_route())
     }
 }

@@ -8,8 +8,6 @@ use super::{Planner, PublishError, Result, planner::refuse_unchanged_symlink};
 impl Planner<'_> {
     /// Fails on a misspelt `prefix`: one that is absent from `generation`, by default the current one.
     pub async fn plan_hold(self, prefix: &CatalogPath, generation: Option<u64>) -> Result<Change> {
-        (self.session.call_if_supported(GetHolds {}).await?)
-            .ok_or(PublishError::NotUpgraded("release 0.2.0 has no holds"))?;
         let prefixes = std::slice::from_ref(prefix);
         let held = (self.find_entries(generation.unwrap_or(self.generation), prefixes)).await?;
         let current = self.session.get_entries(self.generation, prefixes).await?;
@@ -20,8 +18,8 @@ impl Planner<'_> {
     }
 
     pub async fn plan_release(self, prefix: &CatalogPath) -> Result<Change> {
-        let holds = self.session.call_if_supported(GetHolds {}).await?;
-        if !holds.unwrap_or_default().contains(prefix) {
+        let holds = self.session.call(GetHolds {}).await?;
+        if !holds.contains(prefix) {
             let message = format!("{prefix} is not in `splitkey hold --list`");
             return Err(PublishError::InvalidRequest(message));
         }

@@ -47,10 +47,9 @@ impl Planner<'_> {
         get_unix_time().max(self.origin_time)
     }
 
-    /// Returns the Unix time that a commit would get now. Origins of release 0.3.0 do not report it.
+    /// Returns the Unix time that a commit would get now.
     pub(super) async fn read_commit_time(self) -> Result<u64> {
-        let time = self.session.call_if_supported(GetCommitTime {}).await?;
-        Ok(time.unwrap_or_else(|| self.get_latest_time()))
+        self.session.call(GetCommitTime {}).await
     }
 
     /// Fails unless every generation after `expected` is known not to overlap `prefix`. Without a
@@ -79,7 +78,7 @@ impl Planner<'_> {
             first_generation: expected,
             last_generation: current,
         };
-        let skipped_count = self.session.call_if_supported(request).await?.unwrap_or(0);
+        let skipped_count = self.session.call(request).await?;
         let is_unchanged = prefix.is_some()
             && current.checked_sub(expected) == Some(disjoint_count + skipped_count);
         is_unchanged

@@ -235,7 +235,7 @@ impl Publication<'_> {
         };
         // An origin would refuse the files only after the preceding batches of removals.
         if !plan.sources.is_empty() && split_changes(&plan.changes).len() > 1 {
-            session.call_if_supported(CheckLogSpace {}).await?;
+            session.call(CheckLogSpace {}).await?;
         }
         begin().await?;
         self.opened_ids.push(id);
@@ -260,8 +260,8 @@ impl Publication<'_> {
             }
         };
         let has_fifth_format = async || {
-            let format = session.call_if_supported(GetFormatVersion {}).await;
-            format.map(|format| format >= Some(FormatVersion::FIFTH))
+            let format = session.call(GetFormatVersion {}).await;
+            format.map(|format| format >= FormatVersion::FIFTH)
         };
         let steps = async {
             let mut batch_count = self.stage_changes(id, 0, &plan.changes).await?;

@@ -98,10 +98,7 @@ impl Planner<'_> {
         };
         let private_paths = match includes_private {
             true => BTreeSet::new(),
-            false => session
-                .call_if_supported(request)
-                .await?
-                .unwrap_or_default(),
+            false => session.call(request).await?,
         };
         let mut skipped_private_paths = BTreeSet::new();
         let now = self.read_commit_time().await?;

@@ -255,14 +255,6 @@ impl Session {
         .await
     }
 
-    /// Returns `None` if the origin runs release 0.2.0 and lacks the request's route.
-    pub async fn call_if_supported<R: Request>(&self, request: R) -> Result<Option<R::Reply>> {
-        match self.call(request).await {
-            Err(error) if error.is_unknown_route() => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
     /// Sends `items` in batches and concatenates the replies.
     pub async fn call_in_batches<T: Clone, U, R: Request<Reply = Vec<U>>>(
         &self,

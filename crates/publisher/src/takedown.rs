@@ -53,8 +53,7 @@ impl TakedownConfirmation {
 }
 
 impl Planner<'_> {
-    /// Returns `None` if the origin cannot search for the paths of `blobs`.
-    async fn find_paths(self, blobs: &[BlobRef]) -> Result<Option<Vec<CatalogPath>>> {
+    async fn find_paths(self, blobs: &[BlobRef]) -> Result<Vec<CatalogPath>> {
         let mut paths = Vec::new();
         loop {
             let request = FindPaths {
@@ -62,13 +61,11 @@ impl Planner<'_> {
                 blobs: blobs.into(),
                 after: paths.last().cloned().unwrap_or_default(),
             };
-            let Some(page) = self.session.call_if_supported(request).await? else {
-                return Ok(None);
-            };
+            let page = self.session.call(request).await?;
             let is_last = page.len() < BATCH_LENGTH;
             paths.extend(page);
             if is_last {
-                return Ok(Some(paths));
+                return Ok(paths);
             }
         }
     }
@@ -94,17 +91,7 @@ impl Planner<'_> {
             blobs.push(*blob);
         }
         if !blobs.is_empty() {
-            match self.find_paths(&blobs).await? {
-                Some(paths) => confirmation.confirm_paths(paths)?,
-                None if confirmation.confirms_all => {
-                    print_diagnostic!("warning: this origin cannot list the content's other paths");
-                }
-                None => {
-                    return Err(PublishError::NotUpgraded(
-                        "release 0.2.0 cannot list the content's other paths; --yes proceeds without them",
-                    ));
-                }
-            }
+            confirmation.confirm_paths(self.find_paths(&blobs).await?)?;
         }
         let mut changes = Vec::from_iter(
             blobs

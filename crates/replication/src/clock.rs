@@ -13,10 +13,7 @@ use splitkey_link::{Endpoint, rpc};
 pub(crate) use steady::SavedClock;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{
-    Replicator,
-    peer_api::{GetClocks, GetTime},
-};
+use super::{Replicator, peer_api::GetClocks};
 
 /// After a sole origin's reboot, expiry can be late by this much more than the downtime.
 const SAVE_INTERVAL: Duration = Duration::from_mins(5);
@@ -145,16 +142,7 @@ impl Replicator {
         if origin.name == self.0.name {
             return Ok(self.read_clocks());
         }
-        match self.0.control_client.invoke(GetClocks, origin, &()).await {
-            Err(rpc::Error::Status {
-                status: http::StatusCode::NOT_FOUND,
-                ..
-            }) => {
-                let wall = self.0.control_client.invoke(GetTime, origin, &()).await?;
-                Ok(ClockReading { wall, steady: wall })
-            }
-            result => result,
-        }
+        self.0.control_client.invoke(GetClocks, origin, &()).await
     }
 
     /// Returns a Unix time that the clocks of a majority of the voters have reached.

@@ -51,8 +51,7 @@ impl Rpc for ReportMissingPart {
     type Reply = Option<FxHashSet<BlobRef>>;
 }
 
-/// Has the origin check the size of each blob's file, so that its next report is current. Releases up
-/// to 0.3.0 lack it.
+/// Has the origin check the size of each blob's file, so that its next report is current.
 pub(super) struct ExamineStore;
 
 impl Rpc for ExamineStore {
@@ -69,16 +68,6 @@ impl Rpc for GetAvailability {
     type Reply = Vec<Availability>;
 }
 
-/// Returns the origin's Unix time in seconds.
-pub(super) struct GetTime;
-
-impl Rpc for GetTime {
-    const ROUTE: Route = declare_route("/origin/publishing/time");
-    type Request = ();
-    type Reply = u64;
-}
-
-/// Releases up to 0.3.0 lack it.
 pub(super) struct GetClocks;
 
 impl Rpc for GetClocks {

@@ -16,7 +16,7 @@ use prometheus::{IntCounter, register_int_counter};
 use rustc_hash::{FxHashMap, FxHashSet};
 use splitkey_admin_api::{
     pack,
-    publishing::{FindAbsent, get_unix_time, is_segmented},
+    publishing::{FindAbsent, is_segmented},
 };
 use splitkey_catalog::{Catalog, ClusterView, DeclareLost};
 use splitkey_link::{
@@ -40,9 +40,7 @@ use super::{
     expiry,
     free_space::FreeSpace,
     inventory::Inventory,
-    peer_api::{
-        ExamineStore, GetClocks, GetTime, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs,
-    },
+    peer_api::{ExamineStore, GetClocks, PACK_ROUTE, ReportMissing, ReportMissingPart, StoreBlobs},
     progress::{self, RepairProgress},
     repair, scrub, takedown_deletion, unconfirmed_blobs, voter_check,
 };
@@ -565,9 +563,7 @@ impl Replicator {
         pack::receive_body(body, move |body| {
             let (blobs, input) = pack::decode_body::<Vec<BlobRef>>(body)?;
             prepare_blobs(&blobs)?;
-            // Until every origin is upgraded, this one must be able to return to release 0.2.0.
-            let is_upgraded = inner.catalog.subscribe().borrow().has_third_format();
-            pack::store_pack(blobs, input, &inner.store, is_upgraded, |size| {
+            pack::store_pack(blobs, input, &inner.store, |size| {
                 inner.free_space.reserve_space(size)
             })
             .map(Arc::from)
@@ -631,7 +627,6 @@ impl Replicator {
                 }
                 Ok(())
             })
-            .add_rpc(GetTime, async |_, ()| Ok(get_unix_time()))
             .add_rpc(GetClocks, async move |_, ()| Ok(clock_reader.read_clocks()))
             .add_route(PACK_ROUTE, post(send).with_state(self.clone()))
     }

@@ -136,7 +136,7 @@ impl Admin {
 pub(crate) struct PendingChange {
     pub session: Session,
     origins: Vec<Endpoint>,
-    id: Option<rpc::RequestId>,
+    id: rpc::RequestId,
 }
 
 impl PendingChange {
@@ -151,9 +151,8 @@ impl PendingChange {
             Err(error)
                 if matches!(error.downcast_ref(), Some(PublishError::Unavailable { .. })) =>
             {
-                if let Some(id) = self.id
-                    && (cancel_request(&self.session.client, &self.origins, id, subject).await)
-                        .is_ok()
+                if (cancel_request(&self.session.client, &self.origins, self.id, subject).await)
+                    .is_ok()
                 {
                     return Err(error.context("nothing was changed"));
                 }
@@ -166,7 +165,7 @@ impl PendingChange {
     }
 
     async fn submit_request<R: rpc::Rpc>(&self, request: &R::Request) -> anyhow::Result<R::Reply> {
-        let (client, id) = (&self.session.client, self.id);
+        let (client, id) = (&self.session.client, Some(self.id));
         let attempt =
             |origin| async move { Ok(client.invoke_with_id::<R>(origin, id, request).await?) };
         Ok(self.session.run_with_failover(attempt).await?)

@@ -34,7 +34,7 @@ pub struct SavedCatalog {
     /// `state` has every change that was confirmed before this Unix time.
     pub time: u64,
     pub state: CatalogState,
-    /// Empty if the origin or the command had release 0.3.0.
+    /// Empty in a backup that release 0.3.0 wrote.
     pub log_history: LogHistory,
 }
 

@@ -140,7 +140,9 @@ async fn publish_versions(
     )?;
     tokio::spawn(listener.serve(catalog.router(), |_| false, {
         let catalog = catalog.clone();
-        move |_, _, stream| drop(catalog.serve_connection(stream))
+        move |_, peer: splitkey_link::PeerIdentity, stream| {
+            drop(catalog.serve_connection(peer.name, stream))
+        }
     }));
     admin::bootstrap(&rpc::Client::new(credentials), &origins, TIMEOUT).await?;
     let mut states = Vec::new();

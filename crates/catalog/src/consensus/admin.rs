@@ -11,7 +11,7 @@ use futures::future::{select_ok, try_join_all};
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Endpoint, PeerIdentity, Role,
-    rpc::{self, Client, Limits, RequestId, Route, Routes, Rpc},
+    rpc::{Client, Limits, RequestId, Route, Routes, Rpc},
 };
 use tokio::time::Instant;
 
@@ -30,7 +30,7 @@ pub use super::{
     request_order::{SETTINGS_SUBJECT, format_origin_subject, format_placement_subject},
     storage::DiskCondition,
 };
-use crate::state::{FormatVersion, GroupMember};
+use crate::state::GroupMember;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,16 +62,13 @@ declare_rpcs! {
     "status": GetStatus(()) -> ClusterStatus;
     "bootstrap": Bootstrap(Vec<Endpoint>) -> bool;
     "bootstrap-again": BootstrapAgain(Vec<Endpoint>) -> bool;
-    "recover": Recover(RecoveryOverride) -> Recovered;
     "add": AddOrigin(Endpoint) -> ();
     "remove": RemoveOrigin(String) -> ();
     "read-groups": GetReadGroups(()) -> GroupNames;
     "declare-stopped": DeclareStopped(BTreeSet<String>) -> ();
-    // Release 0.2.0 lacks these.
     "request-id": CreateRequestId(()) -> RequestId;
     "node-id": GetNodeId(()) -> NodeId;
     "recover-incarnation": RecoverIncarnation((NodeId, RecoveryOverride)) -> Recovered;
-    // Release 0.3.0 lacks this.
     "cancel": CancelRequest((RequestId, String)) -> ();
 }
 
@@ -191,10 +188,7 @@ impl Node {
         let peers = (survey.reports.keys()).filter(|name| **name != self.endpoint.name);
         let checks = peers.map(async |name| {
             let peer = &survey.endpoints[name];
-            let latest: FormatVersion =
-                (transport.call(peer, &Request::GetLatestFormat, timeout)).await?;
-            let is_revoked =
-                latest >= FormatVersion::SIXTH && transport.call(peer, &request, timeout).await?;
+            let is_revoked: bool = transport.call(peer, &request, timeout).await?;
             anyhow::ensure!(!is_revoked, "{} {} is revoked", author.role, author.name);
             Ok(())
         });
@@ -251,11 +245,6 @@ impl Catalog {
             self.create_route(BootstrapAgain, |node, context, origins| async move {
                 node.check_author(&context.author).await?;
                 node.bootstrap(&origins, SiteHistory::Lost).await
-            }),
-            self.create_route(Recover, |node, context, options| async move {
-                let node_id = node.get_position().node_id;
-                node.check_author(&context.author).await?;
-                node.recover(node_id, None, &options).await
             }),
             self.create_route(GetNodeId, |node, _, ()| async move {
                 Ok(node.get_report()?.node_id)
@@ -348,16 +337,6 @@ async fn call_origin_with_id<R: Rpc<Reply = Reply<Output>>, Output>(
     Ok(reply?)
 }
 
-/// Returns `None` if the origin lacks the route.
-fn allow_unknown_route<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
-    result
-        .map(Some)
-        .or_else(|error| match error.downcast_ref() {
-            Some(rpc::Error::Status { status, .. }) if status.as_u16() == 404 => Ok(None),
-            _ => Err(error),
-        })
-}
-
 /// Returns the first of `origins` on which `probe` succeeds.
 async fn find_origin<'a>(
     client: &Client,
@@ -396,19 +375,18 @@ async fn call_any_origin<R: Rpc<Reply = Reply<Output>>, Output>(
 }
 
 /// Returns the ID for all attempts of one administrative request, from the first of `origins` that
-/// passes a read barrier within `timeout`. It is `None` if that origin runs release 0.2.0.
+/// passes a read barrier within `timeout`.
 pub async fn create_request_id(
     client: &Client,
     origins: &[Endpoint],
     timeout: Duration,
-) -> anyhow::Result<Option<RequestId>> {
+) -> anyhow::Result<RequestId> {
     anyhow::ensure!(!origins.is_empty(), "the list of origins is empty");
     let deadline = Instant::now() + timeout;
     let requests = origins.iter().map(|origin| {
         Box::pin(retry_until(deadline, move || async move {
             let call = call_origin(client, origin, CreateRequestId, &());
-            allow_unknown_route(run_with_timeout(CONNECT_TIMEOUT, call).await)
-                .with_context(|| origin.name.clone())
+            (run_with_timeout(CONNECT_TIMEOUT, call).await).with_context(|| origin.name.clone())
         }))
     });
     Ok(select_ok(requests)
@@ -507,7 +485,7 @@ async fn change_members(
     change: MemberChange,
 ) -> anyhow::Result<()> {
     let id = create_request_id(client, origins, CONNECT_TIMEOUT).await?;
-    submit_member_change(client, origins, id, &change).await
+    submit_member_change(client, origins, Some(id), &change).await
 }
 
 pub async fn add_origin(
@@ -573,20 +551,10 @@ pub async fn recover(
             .await
             .unwrap_or(origin);
     }
-    match allow_unknown_route(call_origin(client, origin, GetNodeId, &()).await)? {
-        Some(node_id) => {
-            let id = call_origin(client, origin, CreateRequestId, &()).await.ok();
-            call_origin_with_id(
-                client,
-                origin,
-                RecoverIncarnation,
-                id,
-                &(node_id, options.clone()),
-            )
-            .await
-        }
-        None => call_origin(client, origin, Recover, options).await,
-    }
+    let node_id = call_origin(client, origin, GetNodeId, &()).await?;
+    let id = call_origin(client, origin, CreateRequestId, &()).await.ok();
+    let request = (node_id, options.clone());
+    call_origin_with_id(client, origin, RecoverIncarnation, id, &request).await
 }
 
 /// Needs no quorum, so the groups may be out of date.

@@ -29,7 +29,7 @@ pub struct BlobCheckRequest {
     pub required_members: BTreeMap<String, NodeId>,
     /// Whether a member's copies are about to be given up.
     pub is_removal: bool,
-    /// That of the removal, unless an origin runs release 0.2.0.
+    /// That of the removal, if the catalog's format orders requests.
     pub request_id: Option<RequestId>,
 }
 
@@ -44,7 +44,7 @@ pub enum BlobCheckPurpose<'a> {
 }
 
 /// Tells an origin that the disk of the named member is lost, so that the removal with the same
-/// request ID does not wait for that member. Releases up to 0.3.0 lack it, and never wait.
+/// request ID does not wait for that member.
 pub struct DeclareLost;
 
 impl Rpc for DeclareLost {

@@ -126,9 +126,10 @@ impl Catalog {
     /// Serves a `Protocol::Consensus` connection from another origin in the background.
     pub fn serve_connection(
         &self,
+        peer_name: Arc<str>,
         stream: ServerStream,
     ) -> tokio::task::JoinHandle<impl Send + use<>> {
-        let serving = self.node.clone().serve_connection(stream);
+        let serving = self.node.clone().serve_connection(peer_name, stream);
         self.runtime.spawn(
             serving.map_err(|error| tracing::debug!("consensus connection closed: {error:#}")),
         )

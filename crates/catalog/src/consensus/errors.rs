@@ -16,7 +16,7 @@ pub enum ProposeError {
     Unknown(String),
 }
 
-/// Why an origin did not execute a request. It is encoded as its message, which release 0.2.0 expects.
+/// Why an origin did not execute a request. It is encoded as its message.
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub enum RequestError {

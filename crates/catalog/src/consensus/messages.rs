@@ -13,10 +13,9 @@ use crate::state::Command;
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     GetPosition,
-    /// Only release 0.2.0 sends it.
-    GetReport,
+    Reserved1(Reserved),
     AppendEntries(NodeId, AppendEntriesRequest<Types>),
-    Recover(RecoveryOverride),
+    Reserved3(Reserved),
     ToLeader(LeaderRequest),
     /// Refused by every other incarnation of the origin.
     ToIncarnation(NodeId, IncarnationRequest),
@@ -24,19 +23,15 @@ pub enum Request {
     GetDetailedReport,
     /// Tells a member of a read group, or its successor, that an entry is committed.
     AcknowledgeEntry(NodeId, Option<LogId>),
-    /// Succeeds if the origin reaches a majority and every read group. Release 0.2.0 closes the
-    /// connection at this request.
+    /// Succeeds if the origin reaches a majority and every read group.
     ProbeReadGroups,
-    /// Returns whether the log has space for this many bytes. Release 0.3.0 closes the connection at
-    /// this request.
+    /// Returns whether the log has space for this many bytes.
     ReserveLogSpace(u64),
-    /// Returns the Unix time in seconds. Release 0.3.0 closes the connection at this request.
+    /// Returns the Unix time in seconds.
     GetTime,
-    /// Returns whether the origin knows this revocation key as revoked. A release without catalog
-    /// format 6 closes the connection at this request.
+    /// Returns whether the origin knows this revocation key as revoked.
     CheckRevocation(String),
-    /// Returns whether the origin has seen another cluster's quorum since its log last changed. A
-    /// release without catalog format 6 closes the connection at this request.
+    /// Returns whether the origin has seen another cluster's quorum since its log last changed.
     HasSeenOtherCluster,
 }
 
@@ -54,10 +49,8 @@ pub enum IncarnationRequest {
     Reserved(Reserved),
     DiscardStorage,
     Fence(Fence),
-    /// Release 0.2.0 closes the connection at this request.
     Recover(RecoveryOverride),
-    /// Ends the incarnation, and makes the next recovery wait for this origin. Release 0.3.0 closes
-    /// the connection at this request.
+    /// Ends the incarnation, and makes the next recovery wait for this origin.
     AwaitOrigin(Endpoint),
 }
 

@@ -31,6 +31,7 @@ mod blob_check;
 mod election_timeout;
 mod leader;
 mod membership;
+mod outdated_origins;
 mod read_groups;
 mod recovery;
 mod request_order;

@@ -327,6 +327,9 @@ impl Node {
 
     /// Explains why a read barrier fails.
     pub fn describe_unavailability(&self) -> String {
+        if let Some(refusal) = self.transport.outdated_origins.describe_refusal() {
+            return refusal;
+        }
         if self.get_raft().is_none() {
             "the catalog is loading, recovering or closed".into()
         } else if self.find_leader().is_some() {

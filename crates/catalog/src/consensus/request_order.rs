@@ -107,7 +107,7 @@ impl Node {
     }
 
     /// Returns the ID under which the log orders a request that has arrived with `id`, or `None`
-    /// while an origin of release 0.2.0 keeps the catalog from having IDs.
+    /// while a silent member keeps a stored catalog in a format without IDs.
     pub async fn resolve_request_id(
         &self,
         id: Option<RequestId>,

@@ -50,7 +50,11 @@ async fn submit_heartbeat(
 }
 
 impl Node {
-    pub async fn serve_connection(self: Arc<Self>, mut stream: ServerStream) -> anyhow::Result<()> {
+    pub async fn serve_connection(
+        self: Arc<Self>,
+        peer_name: Arc<str>,
+        mut stream: ServerStream,
+    ) -> anyhow::Result<()> {
         // Moves the socket to this thread's reactor, so that a busy listener delays no heartbeat.
         let socket = stream.get_mut().0;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
@@ -67,6 +71,9 @@ impl Node {
                 }
                 request = output.receive_message() => request?,
             };
+            if let Err(error) = self.transport.outdated_origins.check_origin(&peer_name) {
+                return Ok(send_reply(output, Err::<(), _>(error)).await?);
+            }
             match request {
                 Request::AppendEntries(node_id, request) => {
                     appends.push_back(self.append_entries(node_id, request))
@@ -82,7 +89,6 @@ impl Node {
                     let is_revoked = revoked_keys.borrow().contains(&key);
                     send_reply(output, anyhow::Ok(is_revoked)).await?
                 }
-                Request::GetReport => send_reply(output, self.get_report()).await?,
                 Request::GetDetailedReport => {
                     send_reply(output, self.get_detailed_report()).await?
                 }
@@ -95,14 +101,6 @@ impl Node {
                 }
                 Request::ReserveLogSpace(length) => {
                     send_reply(output, self.reserve_log_space(length).await).await?
-                }
-                Request::Recover(options) => {
-                    send_reply(
-                        output,
-                        self.recover(self.get_position().node_id, None, &options)
-                            .await,
-                    )
-                    .await?
                 }
                 Request::ToLeader(request) => {
                     send_reply(output, Ok(self.handle_leader_request(request).await)).await?

@@ -24,8 +24,10 @@ impl Node {
         loading.await.expect("loading the catalog has panicked");
         self.position.lock().node_id = generate_node_id();
         *self.unchecked_incarnation.lock() = Some(self.get_position().node_id);
+        self.probe_peer_releases().await;
         self.start_raft().await;
         tokio::join!(
+            self.run_release_probes(),
             self.run_monitor(),
             self.run_supervisor(),
             self.run_recovery(),

@@ -22,6 +22,7 @@ use super::{
     errors::Reply,
     messages::Request,
     metrics::METRICS,
+    outdated_origins::OutdatedOrigins,
 };
 
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -140,6 +141,7 @@ pub struct Transport {
     pub move_signal: Notify,
     /// Limits a connection attempt or a request that needs no disk write.
     pub request_timeout: Duration,
+    pub outdated_origins: OutdatedOrigins,
     idle_connections: Mutex<HashMap<Endpoint, Vec<Connection>>>,
 }
 
@@ -155,6 +157,7 @@ impl Transport {
             moved_endpoints: Mutex::default(),
             move_signal: Notify::new(),
             request_timeout,
+            outdated_origins: OutdatedOrigins::default(),
             idle_connections: Mutex::default(),
         }
     }
@@ -189,10 +192,11 @@ impl Transport {
     }
 
     pub async fn connect(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
+        self.outdated_origins.check_origin(&endpoint.name)?;
         self.open_connection(&self.resolve_endpoint(endpoint)).await
     }
 
-    async fn open_connection(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
+    pub async fn open_connection(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
         let connection = self
             .credentials
             .connect(endpoint, Role::Origin, Protocol::Consensus);
@@ -204,6 +208,7 @@ impl Transport {
 
     /// Returns an idle connection that the peer has not closed, or a new one.
     pub async fn acquire_connection(&self, endpoint: &Endpoint) -> anyhow::Result<Connection> {
+        self.outdated_origins.check_origin(&endpoint.name)?;
         let pop_idle = || self.idle_connections.lock().get_mut(endpoint)?.pop();
         while let Some(mut stream) = pop_idle() {
             if stream.is_idle() {

@@ -162,7 +162,7 @@ impl LogHistory {
             .then(|| self.has_prefix(Some(LogId::new(*leader_id, *index))))
     }
 
-    /// Writes the history after a catalog snapshot, where releases up to 0.3.0 stop reading.
+    /// Writes the history after a catalog snapshot.
     pub fn write_trailer(&self, mut output: impl Write) -> io::Result<()> {
         output.write_all(&encode_message(self))
     }

@@ -202,7 +202,7 @@ impl Cluster {
                     .serve(
                         server.router(),
                         |_| false,
-                        move |_, _, stream| drop(server.serve_connection(stream)),
+                        move |_, peer, stream| drop(server.serve_connection(peer.name, stream)),
                     )
                     .await
             });
@@ -311,9 +311,8 @@ impl Cluster {
                 .is_ok()
         })
         .await;
-        admin::create_request_id(&self.client, &self.endpoints, TIMEOUT)
-            .await
-            .unwrap()
+        let id = admin::create_request_id(&self.client, &self.endpoints, TIMEOUT).await;
+        Some(id.unwrap())
     }
 
     /// Fails if `change` succeeds before it is refused with `expected_cause`.

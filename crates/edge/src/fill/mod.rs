@@ -65,7 +65,7 @@ pub struct FillConfig {
     pub hedge_delay: Duration,
     /// Bytes in flight from one peer or origin, in units of 2 MiB.
     pub concurrency: std::num::NonZeroU16,
-    /// A key of release 0.2.0, which only causes a warning.
+    /// An obsolete key, which only causes a warning.
     #[serde(skip_serializing)]
     pub nearest_site_limit: Option<ByteSize>,
 }

@@ -6,7 +6,7 @@ use axum::{Extension, body::Body, extract::State};
 use rustc_hash::FxHashSet;
 use splitkey_admin_api::{pack, publishing::*};
 use splitkey_link::{
-    PeerIdentity, Role,
+    PeerIdentity,
     rpc::{self, Postcard},
 };
 use splitkey_store::{BlobRef, stream::get_encoded_size};
@@ -17,10 +17,8 @@ use crate::repair;
 pub(super) async fn find_missing(context: Context, request: FindMissing) -> Reply<FindMissing> {
     let (replicator, mut blobs) = (&context.replicator, request.blobs);
     let missing = replicator.find_missing(blobs.clone()).await;
-    // Neither a probe nor the repair of a peer of an earlier release may depend on a majority.
-    let may_be_repair = context.peer.role == Role::Origin
-        && !replicator.0.catalog.subscribe().borrow().has_sixth_format();
-    if missing.len() == blobs.len() || may_be_repair {
+    // A probe must not depend on a majority.
+    if missing.len() == blobs.len() {
         return Ok(missing);
     }
     // An upload is recorded before it is stored, so the state is read after the store.

@@ -30,10 +30,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             first_generation: 0,
         })
         .await?;
-    let retained_prefixes =
-        (session.call_if_supported(GetRetainedPrefixes {}).await?).unwrap_or_default();
-    let holds = session.call_if_supported(GetHolds {}).await?;
-    let holds = Vec::from_iter(holds.iter().flatten().map(ToString::to_string));
+    let retained_prefixes = session.call(GetRetainedPrefixes {}).await?;
+    let holds = session.call(GetHolds {}).await?;
+    let holds = Vec::from_iter(holds.iter().map(ToString::to_string));
     let newest_generation = generations.last().map(|summary| summary.generation);
     let get_number = |generation: u64| match Some(generation) == newest_generation {
         true => generation.max(current_number),

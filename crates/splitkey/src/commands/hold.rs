@@ -28,11 +28,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
     let Some(prefix) = &arguments.prefix else {
-        for prefix in session
-            .call_if_supported(GetHolds {})
-            .await?
-            .unwrap_or_default()
-        {
+        for prefix in session.call(GetHolds {}).await? {
             writeln!(io::stdout(), "{prefix}")?;
         }
         return Ok(());

@@ -117,7 +117,7 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                     .any(|origin| origin.name == name && origin.role != OriginRole::Nonmember),
                 "{name} is not a member; see `splitkey origins list`"
             );
-            let id = admin::create_request_id(&rpc, &origins, QUORUM_TIMEOUT).await?;
+            let id = Some(admin::create_request_id(&rpc, &origins, QUORUM_TIMEOUT).await?);
             if accept_data_loss {
                 declare_lost(&rpc, status, id, &name).await;
             }

@@ -18,25 +18,19 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 /// Outlasts a survey, which makes up to five requests in sequence.
 const INTENT_DURATION: Duration = REPORT_TIMEOUT.saturating_mul(6);
 
-/// Returns `None` if the release that `origin` runs lacks the route.
-async fn invoke_if_supported<R: rpc::Rpc>(
+async fn invoke_with_timeout<R: rpc::Rpc>(
     client: &rpc::Client,
     route: R,
     origin: &Endpoint,
     request: &R::Request,
-) -> anyhow::Result<Option<R::Reply>> {
-    match (timeout(REPORT_TIMEOUT, client.invoke(route, origin, request)).await)
-        .with_context(|| format!("no reply within {REPORT_TIMEOUT:?}"))?
-    {
-        Err(rpc::Error::Status { status, .. }) if status == 404 => Ok(None),
-        result => Ok(Some(result?)),
-    }
+) -> anyhow::Result<R::Reply> {
+    let reply = timeout(REPORT_TIMEOUT, client.invoke(route, origin, request)).await;
+    Ok(reply.with_context(|| format!("no reply within {REPORT_TIMEOUT:?}"))??)
 }
 
 /// Returns the view of an origin that has just passed a read barrier.
 async fn fetch_view(client: &rpc::Client, origin: &Endpoint) -> anyhow::Result<ClusterView> {
-    let report = (timeout(REPORT_TIMEOUT, client.invoke(GetReport, origin, &())).await)
-        .with_context(|| format!("no reply within {REPORT_TIMEOUT:?}"))??;
+    let report = invoke_with_timeout(client, GetReport, origin, &()).await?;
     report.catalog.map_err(|cause| anyhow!(cause))?;
     Ok(report.cluster)
 }
@@ -52,11 +46,11 @@ pub async fn check_quorum_without_self(
         rpc::Client::new(credentials.clone()),
         credentials.identity().name,
     );
-    // It fails with release 0.2.0, and at an origin that cannot reach its own address.
+    // It fails at an origin that cannot reach its own address.
     let announce_restart = async |duration| {
         let predecessor = origins.iter().find(|origin| origin.name == *own_name)?;
         let request = Some(duration);
-        (invoke_if_supported(&client, ExchangeRestartIntent, predecessor, &request).await).ok()?
+        (invoke_with_timeout(&client, ExchangeRestartIntent, predecessor, &request).await).ok()
     };
     loop {
         let is_announced = announce_restart(INTENT_DURATION).await.is_some();
@@ -96,14 +90,14 @@ async fn survey_origins(
             let check = async {
                 let origin = configured.unwrap_or(&member.endpoint);
                 // In the other order, the two answers could come from before and after a handover.
-                let intent =
-                    invoke_if_supported(client, ExchangeRestartIntent, origin, &None).await?;
-                ensure!(intent != Some(true), "it is restarting too");
+                let is_restarting =
+                    invoke_with_timeout(client, ExchangeRestartIntent, origin, &None).await?;
+                ensure!(!is_restarting, "it is restarting too");
                 let (_, vote) = tokio::try_join!(
                     fetch_view(client, origin),
-                    invoke_if_supported(client, CheckVoter, origin, &())
+                    invoke_with_timeout(client, CheckVoter, origin, &())
                 )?;
-                vote.transpose().map_err(anyhow::Error::msg)?;
+                vote.map_err(anyhow::Error::msg)?;
                 ensure!(
                     member.is_voter || !is_voter(name),
                     "it has not regained its vote"

@@ -61,8 +61,8 @@ pub(super) struct TableState {
     /// The downloads that ended since the last scan, and in the interval before it. An offer can
     /// cross the announcement of the end.
     ended_ids: [HashSet<DescriptorId>; 2],
-    /// The descriptors that replaced processes of this origin hold. One of release 0.3.0 offers them to
-    /// every new process, so their ends are remembered until its copies time out.
+    /// The descriptors that replaced processes of this origin hold. Such a process hears of no end and
+    /// offers them to every new process, so their ends are remembered until its copies time out.
     pub predecessor_copies: HashMap<DescriptorId, PredecessorCopy>,
 }
 

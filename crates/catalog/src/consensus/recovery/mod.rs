@@ -71,16 +71,9 @@ impl Node {
     ) -> anyhow::Result<Command> {
         let peers = (endpoints.values())
             .filter(|peer| peer.name != self.endpoint.name && reports.contains_key(&peer.name));
-        let readings = peers.map(async |peer| {
-            let (transport, timeout) = (&self.transport, self.transport.request_timeout);
-            let latest: FormatVersion =
-                (transport.call(peer, &Request::GetLatestFormat, timeout)).await?;
-            if latest < FormatVersion::FIFTH {
-                return Ok(None);
-            }
-            (transport.call(peer, &Request::GetTime, timeout).await).map(Some)
-        });
-        let mut times = Vec::from_iter(try_join_all(readings).await?.into_iter().flatten());
+        let timeout = self.transport.request_timeout;
+        let readings = peers.map(|peer| self.transport.call(peer, &Request::GetTime, timeout));
+        let mut times: Vec<u64> = try_join_all(readings).await?;
         times.push(read_unix_time()?);
         times.sort_unstable();
         let time = times[times.len() / 2];
@@ -234,16 +227,10 @@ impl Node {
         let coordinator = make_plan(&survey.reports)?.coordinator;
         if coordinator != self.endpoint.name {
             let endpoint = &survey.endpoints[&coordinator];
-            let request = match self
-                .check_format_support([endpoint], FormatVersion::THIRD)
-                .await
-            {
-                Ok(()) => Request::ToIncarnation(
-                    survey.reports[&coordinator].node_id,
-                    IncarnationRequest::Recover(options.clone()),
-                ),
-                Err(_) => Request::Recover(options.clone()),
-            };
+            let request = Request::ToIncarnation(
+                survey.reports[&coordinator].node_id,
+                IncarnationRequest::Recover(options.clone()),
+            );
             return self
                 .transport
                 .call(endpoint, &request, 2 * FENCE_TIMEOUT + REPLAY_TIMEOUT)

@@ -10,12 +10,9 @@ use super::{
     plan::list_known_origins,
     report::{Report, ReportDetails, Reports},
 };
-use crate::{
-    consensus::{
-        errors::RequestError, messages::Request, node::Node, storage::DiskCondition,
-        types::get_newest_members,
-    },
-    state::FormatVersion,
+use crate::consensus::{
+    errors::RequestError, messages::Request, node::Node, storage::DiskCondition,
+    types::get_newest_members,
 };
 
 /// The origins that one origin knows of, by name, and the reports of those that answered.
@@ -86,11 +83,9 @@ impl Node {
             self.transport.call(endpoint, &request, timeout).await?;
         let mut details: ReportDetails = details.context("the report has no details")?;
         if report.condition == DiskCondition::Damaged {
-            let transport = &self.transport;
-            let latest: FormatVersion =
-                (transport.call(endpoint, &Request::GetLatestFormat, timeout)).await?;
-            details.has_seen_other_cluster = latest >= FormatVersion::SIXTH
-                && (transport.call(endpoint, &Request::HasSeenOtherCluster, timeout)).await?;
+            let request = Request::HasSeenOtherCluster;
+            details.has_seen_other_cluster =
+                self.transport.call(endpoint, &request, timeout).await?;
         }
         Ok(Report { details, ..report })
     }

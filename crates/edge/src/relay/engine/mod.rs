@@ -320,7 +320,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let connection = &mut self.connections[index];
         connection.route = None;
         let is_accepting = self.links[link_index].is_accepting();
-        // A draining origin of release 0.3.0 finishes a download before the edge has its content.
+        // A draining origin may end a download that has all its tags but not its content. Another origin
+        // must then keep the blob.
         if let Some(download) = &mut connection.download
             && (reason == CloseReason::Refused
                 || !is_accepting
