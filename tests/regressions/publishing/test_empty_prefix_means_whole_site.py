@@ -1,7 +1,7 @@
 """CRED-1, PUB-13: only `--prefix /` gives a publisher the whole site, or lets `rollback` revert several archives.
 
 A script's unset variable makes it `--prefix ""`. `enroll` then prints "Enrolled job for ." and grants the whole site,
-takedowns included. With `--rollback`, every archive is reverted. `--control` passes /debian.
+takedowns included. With `--rollback`, every archive is reverted. `--dot` passes `.`, and `--control` /debian.
 """
 
 from pathlib import Path
@@ -15,9 +15,10 @@ from regressions.support.http_client import fetch_path
 
 @pytest.mark.bug("X44")
 @pytest.mark.bug("X44", "--rollback")
+@pytest.mark.bug("X44", "--dot")
 def test_empty_prefix_means_whole_site():
     with Cluster() as cluster:
-        prefix = "/debian" if IS_CONTROL else ""
+        prefix = "/debian" if IS_CONTROL else "." if "--dot" in ARGUMENTS else ""
         generation = cluster.publish_files({"index": b"good"}, "--prefix", "/debian").stdout.split()[1]
         cluster.publish_files({"index": b"bad"}, "--prefix", "/debian")
         cluster.publish_files({"index": b"other"}, "--prefix", "/ubuntu")

@@ -47,8 +47,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "--prefix needs --role publisher"
     );
     for prefix in &arguments.prefix {
-        splitkey_publisher::parse_path_argument(prefix.as_bytes())
+        let path = splitkey_publisher::parse_path_argument(prefix.as_bytes())
             .with_context(|| format!("--prefix {prefix:?}"))?;
+        // `.` usually means a local directory, and `//` or `/./` has an unset variable in it.
+        ensure!(
+            !path.is_root() || prefix == "/",
+            "--prefix {prefix:?} would grant the whole site; name a directory of the site, or pass /"
+        );
     }
     let site_directory = get_site_directory(&arguments.config);
     let role = Role::from(arguments.role);
