@@ -1,6 +1,8 @@
-//! The access log and the outcome log. Workers format lines, and one thread per file writes them.
+//! The access log, the outcome log and the statistics of responses. Workers format lines, and one
+//! thread per file writes them.
 
 use std::{
+    borrow::Cow,
     fs::File,
     io::Write,
     net::IpAddr,
@@ -11,11 +13,14 @@ use std::{
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, Serializer};
-use splitkey_admin_api::evidence::Outcome;
+use serde::{Deserialize, Serialize};
+use splitkey_admin_api::{evidence::Outcome, heavy_hitters::Usage};
 use splitkey_logging::LogWriter;
 
-use crate::metrics::METRICS;
+use crate::{
+    metrics::METRICS,
+    traffic::{Field, ResponseRecord, Statistics, StatisticsRecorder},
+};
 
 /// A worker hands its lines to the writer when they reach this size, and on each timer tick.
 const BATCH_LENGTH: usize = 64 * 1024;
@@ -24,23 +29,39 @@ const BATCH_LENGTH: usize = 64 * 1024;
 const WARNING_INTERVAL: Duration = Duration::from_mins(1);
 
 /// The `[access_log]` table.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AccessLogConfig {
     /// The file to append to, reopened on SIGHUP. Without it there is no access log.
     pub path: Option<PathBuf>,
-    /// `combined` (as nginx and Apache write it) or `json` (one object per line).
     pub format: AccessLogFormat,
     /// A second file, which gets one JSON object when each response ends.
     pub outcome_path: Option<PathBuf>,
+    /// Whether responses are counted for `splitkey stats`. See journal/traffic-statistics.md for the cost.
+    pub statistics: bool,
+}
+
+impl Default for AccessLogConfig {
+    fn default() -> Self {
+        Self {
+            path: None,
+            format: AccessLogFormat::default(),
+            outcome_path: None,
+            statistics: true,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum AccessLogFormat {
+    /// nginx's and Apache's fields, when a response starts.
     #[default]
     Combined,
+    /// One object per line, when a response starts.
     Json,
+    /// The fields of `Combined` and then all others, when a response ends.
+    Finished,
 }
 
 struct Destination {
@@ -71,8 +92,9 @@ impl Destination {
 #[derive(Clone, Default)]
 pub struct AccessLog {
     format: AccessLogFormat,
-    starts: Option<Arc<Destination>>,
+    accesses: Option<Arc<Destination>>,
     outcomes: Option<Arc<Destination>>,
+    pub(crate) statistics: Statistics,
 }
 
 impl AccessLog {
@@ -84,8 +106,12 @@ impl AccessLog {
         );
         Ok(Self {
             format: config.format,
-            starts: open(&config.path).context("key `access_log.path`")?,
+            accesses: open(&config.path).context("key `access_log.path`")?,
             outcomes: open(&config.outcome_path).context("key `access_log.outcome_path`")?,
+            statistics: match config.statistics {
+                true => Statistics::new(Instant::now(), SystemTime::now()),
+                false => Statistics::default(),
+            },
         })
     }
 
@@ -99,13 +125,13 @@ impl AccessLog {
             }
             anyhow::Ok(())
         };
-        (reopen(&self.starts).context("key `access_log.path`"))
+        (reopen(&self.accesses).context("key `access_log.path`"))
             .and(reopen(&self.outcomes).context("key `access_log.outcome_path`"))
     }
 
     /// Blocks until the batches that workers have handed over are written.
     pub(crate) fn wait_until_written(&self) {
-        for destination in self.starts.iter().chain(&self.outcomes) {
+        for destination in self.accesses.iter().chain(&self.outcomes) {
             destination.writer.wait_until_written(Duration::MAX);
         }
     }
@@ -116,118 +142,141 @@ fn open_file(path: &Path) -> anyhow::Result<File> {
     file.with_context(|| format!("cannot open {path:?}"))
 }
 
-/// A response at the time that it starts. An origin cannot know how much of it the client receives.
-#[derive(Serialize)]
-pub(crate) struct Entry<'a> {
-    /// As reported by the edge, which is not trusted.
-    pub client_address: IpAddr,
-    pub edge: &'a str,
-    pub mode: &'static str,
-    pub method: &'a str,
-    pub target: &'a str,
-    pub protocol: &'static str,
-    pub status: u16,
-    pub body_length: u64,
-    #[serde(serialize_with = "serialize_header")]
-    pub referer: Option<&'a [u8]>,
-    #[serde(serialize_with = "serialize_header")]
-    pub user_agent: Option<&'a [u8]>,
-}
-
-fn serialize_header<S: Serializer>(
-    value: &Option<&[u8]>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    value.map(String::from_utf8_lossy).serialize(serializer)
-}
-
-impl Entry<'_> {
-    fn write_combined(&self, time: SystemTime, output: &mut Vec<u8>) -> std::io::Result<()> {
-        // An HTTP date has the fixed layout "Sun, 06 Nov 1994 08:49:37 GMT".
-        let date = httpdate::fmt_http_date(time);
-        let (day, month, year, clock) = (&date[5..7], &date[8..11], &date[12..16], &date[17..25]);
-        write!(
-            output,
-            "{} - - [{day}/{month}/{year}:{clock} +0000] \"",
-            self.client_address
-        )?;
-        for field in [self.method, " ", self.target, " ", self.protocol] {
-            write_escaped(field.as_bytes(), output)?;
-        }
-        write!(output, "\" {} {} \"", self.status, self.body_length)?;
-        write_escaped(self.referer.unwrap_or(b"-"), output)?;
-        output.write_all(b"\" \"")?;
-        write_escaped(self.user_agent.unwrap_or(b"-"), output)?;
-        output.write_all(b"\"\n")
-    }
-
-    fn write_json(&self, time: SystemTime, output: &mut Vec<u8>) -> std::io::Result<()> {
-        #[derive(Serialize)]
-        struct Line<'a> {
-            time: String,
-            #[serde(flatten)]
-            entry: &'a Entry<'a>,
-        }
-        let time = humantime::format_rfc3339_millis(time).to_string();
-        serde_json::to_writer(&mut *output, &Line { time, entry: self })?;
-        output.write_all(b"\n")
-    }
-
-    /// Returns the members of an outcome's object that are known at the start, without the closing brace.
-    fn format_outcome_prefix(&self, host: &str) -> Box<[u8]> {
-        #[derive(Serialize)]
-        struct Prefix<'a> {
-            host: &'a str,
-            edge: &'a str,
-            claimed_client_address: IpAddr,
-            mode: &'a str,
-            method: &'a str,
-            target: &'a str,
-            status: u16,
-            body_length: u64,
-        }
-        let prefix = Prefix {
-            host,
-            edge: self.edge,
-            claimed_client_address: self.client_address,
-            mode: self.mode,
-            method: self.method,
-            target: self.target,
-            status: self.status,
-            body_length: self.body_length,
-        };
-        let mut output = Vec::with_capacity(256 + self.target.len());
-        serde_json::to_writer(&mut output, &prefix).expect("writing to a Vec cannot fail");
-        output[..output.len() - 1].into()
-    }
-}
-
-/// The end of a response. The byte counts are those of its body.
+/// The end of a response, or of the part of it that this origin served.
 pub(crate) struct End {
     pub duration: Duration,
+    /// Of the body, like `claimed_sent_bytes`.
     pub released_bytes: u64,
     pub claimed_sent_bytes: u64,
+    /// The best estimate of the content that went to the client. Those of a response's parts add up.
+    pub sent_bytes: u64,
     /// `None` if the response was handed over to another origin.
     pub outcome: Option<Outcome>,
 }
 
 impl End {
-    fn write_json(
-        &self,
-        prefix: &[u8],
-        time: SystemTime,
-        output: &mut Vec<u8>,
-    ) -> std::io::Result<()> {
-        output.write_all(prefix)?;
+    fn format_outcome(&self) -> &'static str {
+        self.outcome.map_or("handed_over", Outcome::as_str)
+    }
+
+    fn format_duration(&self) -> impl std::fmt::Display {
+        let (seconds, milliseconds) = (self.duration.as_secs(), self.duration.subsec_millis());
+        std::fmt::from_fn(move |formatter| write!(formatter, "{seconds}.{milliseconds:03}"))
+    }
+}
+
+/// One response's line in any of the formats.
+struct Line<'a> {
+    record: &'a ResponseRecord,
+    edge: &'a str,
+    time: SystemTime,
+}
+
+impl Line<'_> {
+    /// Writes no newline.
+    fn write_combined_fields(&self, length: u64, output: &mut Vec<u8>) -> std::io::Result<()> {
+        // An HTTP date has the fixed layout "Sun, 06 Nov 1994 08:49:37 GMT".
+        let date = httpdate::fmt_http_date(self.time);
+        let (day, month, year, clock) = (&date[5..7], &date[8..11], &date[12..16], &date[17..25]);
+        write!(
+            output,
+            "{} - - [{day}/{month}/{year}:{clock} +0000] ",
+            self.record.client_address
+        )?;
+        for (separator, field) in [
+            (b'"', Field::Method),
+            (b' ', Field::Target),
+            (b' ', Field::Protocol),
+        ] {
+            output.push(separator);
+            write_escaped(self.record.get_bytes(field), output)?;
+        }
+        write!(output, "\" {} {length}", self.record.status)?;
+        self.write_quoted_fields(&[Field::Referer, Field::UserAgent], output)
+    }
+
+    fn write_quoted_fields(&self, fields: &[Field], output: &mut Vec<u8>) -> std::io::Result<()> {
+        for &field in fields {
+            output.write_all(b" \"")?;
+            match self.record.get_bytes(field) {
+                [] => output.push(b'-'),
+                text => write_escaped(text, output)?,
+            }
+            output.push(b'"');
+        }
+        Ok(())
+    }
+
+    fn write_combined(&self, output: &mut Vec<u8>) -> std::io::Result<()> {
+        self.write_combined_fields(self.record.body_length, output)?;
+        output.write_all(b"\n")
+    }
+
+    fn write_finished(&self, end: &End, output: &mut Vec<u8>) -> std::io::Result<()> {
+        self.write_combined_fields(end.sent_bytes, output)?;
+        self.write_quoted_fields(&[Field::Host], output)?;
+        let record = self.record;
+        write!(
+            output,
+            " {} {} {} {} {} {} {:016x}",
+            end.format_duration(),
+            end.format_outcome(),
+            record.mode.as_str(),
+            self.edge,
+            record.body_length,
+            end.released_bytes,
+            record.id,
+        )?;
+        self.write_quoted_fields(&[Field::Archive], output)?;
+        output.write_all(b"\n")
+    }
+
+    fn write_json(&self, output: &mut Vec<u8>) -> std::io::Result<()> {
+        #[derive(Serialize)]
+        struct Object<'a> {
+            time: String,
+            client_address: IpAddr,
+            edge: &'a str,
+            mode: &'a str,
+            method: Cow<'a, str>,
+            target: Cow<'a, str>,
+            protocol: Cow<'a, str>,
+            status: u16,
+            body_length: u64,
+            referer: Option<Cow<'a, str>>,
+            user_agent: Option<Cow<'a, str>>,
+            id: String,
+        }
+        let record = self.record;
+        let object = Object {
+            time: humantime::format_rfc3339_millis(self.time).to_string(),
+            client_address: record.client_address,
+            edge: self.edge,
+            mode: record.mode.as_str(),
+            method: record.get_text(Field::Method),
+            target: record.get_text(Field::Target),
+            protocol: record.get_text(Field::Protocol),
+            status: record.status,
+            body_length: record.body_length,
+            referer: record.get_optional_text(Field::Referer),
+            user_agent: record.get_optional_text(Field::UserAgent),
+            id: record.format_id(),
+        };
+        serde_json::to_writer(&mut *output, &object)?;
+        output.write_all(b"\n")
+    }
+
+    fn write_outcome(&self, end: &End, output: &mut Vec<u8>) -> std::io::Result<()> {
+        self.record.write_outcome_prefix(self.edge, output);
         writeln!(
             output,
-            r#","released_bytes":{},"claimed_sent_bytes":{},"outcome":"{}","duration_seconds":{}.{:03},"time":"{}"}}"#,
-            self.released_bytes,
-            self.claimed_sent_bytes,
-            self.outcome.map_or("handed_over", Outcome::as_str),
-            self.duration.as_secs(),
-            self.duration.subsec_millis(),
-            humantime::format_rfc3339_millis(time),
+            r#","released_bytes":{},"claimed_sent_bytes":{},"sent_bytes":{},"outcome":"{}","duration_seconds":{},"time":"{}"}}"#,
+            end.released_bytes,
+            end.claimed_sent_bytes,
+            end.sent_bytes,
+            end.format_outcome(),
+            end.format_duration(),
+            humantime::format_rfc3339_millis(self.time),
         )
     }
 }
@@ -240,11 +289,14 @@ fn write_escaped(text: &[u8], output: &mut Vec<u8>) -> std::io::Result<()> {
     })
 }
 
-/// One worker's unwritten lines of both logs.
+/// One worker's unwritten lines of both logs, and its part of the statistics.
 pub(crate) struct LogBuffer {
     format: AccessLogFormat,
-    starts: Option<LineBuffer>,
+    accesses: Option<LineBuffer>,
     outcomes: Option<LineBuffer>,
+    statistics: Option<StatisticsRecorder>,
+    /// It starts at a random value, so that IDs are unique across workers, origins and restarts.
+    last_id: u64,
 }
 
 impl LogBuffer {
@@ -255,33 +307,59 @@ impl LogBuffer {
         };
         Self {
             format: log.format,
-            starts: log.starts.clone().map(create_buffer),
+            accesses: log.accesses.clone().map(create_buffer),
             outcomes: log.outcomes.clone().map(create_buffer),
+            statistics: log.statistics.create_recorder(),
+            last_id: rand::random(),
         }
     }
 
-    /// Returns the `prefix` for [`Self::append_end`].
-    pub fn append_start(&mut self, host: &str, entry: &Entry) -> Box<[u8]> {
-        if let Some(buffer) = &mut self.starts {
-            buffer.append(|lines| match self.format {
-                AccessLogFormat::Combined => entry.write_combined(SystemTime::now(), lines),
-                AccessLogFormat::Json => entry.write_json(SystemTime::now(), lines),
-            });
-        }
-        (self.outcomes.as_ref()).map_or_else(Box::default, |_| entry.format_outcome_prefix(host))
+    /// Returns the ID of a new response, or `None` if nothing would use its record.
+    pub fn allocate_id(&mut self) -> Option<u64> {
+        self.last_id = self.last_id.wrapping_add(1);
+        (self.statistics.is_some() || self.accesses.is_some() || self.outcomes.is_some())
+            .then_some(self.last_id)
     }
 
-    /// `prefix` is empty if the response started on an origin without an outcome log.
-    pub fn append_end(&mut self, prefix: &[u8], end: &End) {
-        if let Some(buffer) = &mut self.outcomes
-            && !prefix.is_empty()
+    pub fn append_start(&mut self, record: &ResponseRecord, edge: &str) {
+        let write_line = match self.format {
+            AccessLogFormat::Combined => Line::write_combined,
+            AccessLogFormat::Json => Line::write_json,
+            AccessLogFormat::Finished => return,
+        };
+        if let Some(buffer) = &mut self.accesses {
+            let time = SystemTime::now();
+            buffer.append(|lines| write_line(&Line { record, edge, time }, lines));
+        }
+    }
+
+    pub fn append_end(&mut self, record: &ResponseRecord, edge: &str, end: &End) {
+        let create_line = || Line {
+            record,
+            edge,
+            time: SystemTime::now(),
+        };
+        if let Some(buffer) = &mut self.accesses
+            && self.format == AccessLogFormat::Finished
         {
-            buffer.append(|lines| end.write_json(prefix, SystemTime::now(), lines));
+            buffer.append(|lines| create_line().write_finished(end, lines));
+        }
+        if let Some(buffer) = &mut self.outcomes {
+            buffer.append(|lines| create_line().write_outcome(end, lines));
+        }
+    }
+
+    #[inline]
+    pub fn count_usage(&self, record: &ResponseRecord, usage: Usage, now: Instant) {
+        if let Some(statistics) = &self.statistics
+            && usage != Usage::default()
+        {
+            statistics.add_usage(&record.get_keys(), usage, now);
         }
     }
 
     pub fn flush(&mut self) {
-        (self.starts.iter_mut().chain(&mut self.outcomes)).for_each(LineBuffer::flush);
+        (self.accesses.iter_mut().chain(&mut self.outcomes)).for_each(LineBuffer::flush);
     }
 }
 
@@ -315,38 +393,43 @@ impl Drop for LineBuffer {
 mod tests {
     use super::*;
 
-    const ENTRY: Entry = Entry {
-        client_address: IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 7)),
-        edge: "edge-0",
-        mode: "split",
-        method: "GET",
-        target: "/a\"b",
-        protocol: "HTTP/1.1",
-        status: 200,
-        body_length: 12,
-        referer: None,
-        user_agent: Some(b"x\" \"\n\x1b\xff"),
-    };
+    fn format_line(write_line: impl Fn(&Line, &mut Vec<u8>) -> std::io::Result<()>) -> String {
+        let line = Line {
+            record: &ResponseRecord::create_example(),
+            edge: "edge-0",
+            time: SystemTime::UNIX_EPOCH,
+        };
+        let mut output = Vec::new();
+        write_line(&line, &mut output).unwrap();
+        String::from_utf8(output).unwrap()
+    }
 
     #[test]
     fn combined_format_escapes_client_text() {
-        let mut line = Vec::new();
-        ENTRY
-            .write_combined(SystemTime::UNIX_EPOCH, &mut line)
-            .unwrap();
         let expected = r#"192.0.2.7 - - [01/Jan/1970:00:00:00 +0000] "GET /a\x22b HTTP/1.1" 200 12 "-" "x\x22 \x22\x0A\x1B\xFF""#;
-        assert_eq!(String::from_utf8(line).unwrap(), format!("{expected}\n"));
+        let line = format_line(|line, output| line.write_combined(output));
+        assert_eq!(line, format!("{expected}\n"));
+    }
+
+    #[test]
+    fn finished_format_has_the_sent_bytes_and_then_the_other_fields() {
+        let end = End {
+            duration: Duration::from_millis(1005),
+            released_bytes: 8,
+            claimed_sent_bytes: 5,
+            sent_bytes: 5,
+            outcome: Some(Outcome::Cut),
+        };
+        let expected = r#"192.0.2.7 - - [01/Jan/1970:00:00:00 +0000] "GET /a\x22b HTTP/1.1" 200 5 "-" "x\x22 \x22\x0A\x1B\xFF" "host" 1.005 cut split edge-0 12 8 00000000000000ab "/a""#;
+        let line = format_line(|line, output| line.write_finished(&end, output));
+        assert_eq!(line, format!("{expected}\n"));
     }
 
     #[test]
     fn json_format_is_one_line_that_keeps_client_text() {
-        let mut line = Vec::new();
-        ENTRY.write_json(SystemTime::UNIX_EPOCH, &mut line).unwrap();
-        assert_eq!(
-            line.iter().position(|&byte| byte == b'\n'),
-            Some(line.len() - 1)
-        );
-        let object: serde_json::Value = serde_json::from_slice(&line).unwrap();
+        let line = format_line(|line, output| line.write_json(output));
+        assert_eq!(line.find('\n'), Some(line.len() - 1));
+        let object: serde_json::Value = serde_json::from_str(&line).unwrap();
         assert_eq!(object["time"], "1970-01-01T00:00:00.000Z");
         assert_eq!(object["client_address"], "192.0.2.7");
         assert_eq!(object["user_agent"], "x\" \"\n\x1b\u{fffd}");

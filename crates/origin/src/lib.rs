@@ -18,3 +18,4 @@ pub mod relay;
 pub mod restart_intent;
 mod saved_pins;
 mod successor;
+mod traffic;

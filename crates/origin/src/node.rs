@@ -246,6 +246,7 @@ impl OriginNode {
             drain_signal.clone(),
         ))
         .merge(reporter.start()?)
+        .merge(access_log.statistics.start(&catalog))
         .merge(admission.accept_predecessors(name.clone()))
         .merge(successor::create_routes(
             name.clone(),

@@ -3,7 +3,10 @@
 
 use std::time::Instant;
 
-use splitkey_admin_api::evidence::{ByteKind, Outcome};
+use splitkey_admin_api::{
+    evidence::{ByteKind, Outcome},
+    heavy_hitters::Usage,
+};
 use splitkey_catalog::FreshState;
 use splitkey_link::frame::{Attach, CloseReason, ConnectionId, OriginFrame};
 use splitkey_tagging::{DescriptorUse, StreamId, TagHandle};
@@ -19,6 +22,7 @@ use crate::{
     access_log::End,
     admission::{ClientShare, OutageReservePermit, Refusal, Reservation, Resource},
     metrics::{METRICS, SentKind},
+    traffic::ResponseRecord,
 };
 
 /// Keeps sums with the edge's `queued_length` from overflowing.
@@ -39,13 +43,16 @@ pub(super) struct Attached {
     descriptor: DescriptorUse,
     request: Attach,
     client: ClientShare,
-    /// For the stream's copy of the descriptor's parts.
+    /// For `record`, and the stream's copy of the descriptor's parts.
     memory: Reservation,
     /// Names this connection to the tag handle.
     token: u64,
     phase: Phase,
     /// The part of the output that the edge's evidence includes.
     counted_lengths: OutputLengths,
+    /// The content that the edge claims to have sent since it attached, including what it held then.
+    sent_bytes: u64,
+    record: Option<ResponseRecord>,
     started_at: Instant,
     progressed_at: Instant,
 }
@@ -71,6 +78,10 @@ impl Attached {
                 lengths,
                 range_ends: Default::default(),
             },
+            record: ResponseRecord::from_outcome_prefix(
+                &descriptor.get_descriptor().get_summary().log_prefix,
+            ),
+            sent_bytes: 0,
             descriptor,
             request,
             memory: client.create_reservation(Resource::Memory),
@@ -118,7 +129,10 @@ impl Attached {
     fn start_tagging(&mut self, context: &mut Context) -> Transition {
         self.check_expiry(context.now)?;
         let literal_lengths = self.descriptor.get_descriptor().iter_literal_lengths();
-        if !(self.memory).try_resize(literal_lengths.map(estimate_part_cost).sum()) {
+        let record_cost = (self.record.as_ref()).map_or(0, ResponseRecord::get_text_length);
+        if !(self.memory)
+            .try_resize(record_cost + literal_lengths.map(estimate_part_cost).sum::<u64>())
+        {
             context.peer.count_refusal(Refusal::Memory);
             return Err(CloseReason::Refused);
         }
@@ -207,6 +221,15 @@ impl Attached {
         let body_length = self.descriptor.get_descriptor().get_summary().body_length;
         *claimed_bytes +=
             lengths.drained.min(body_length) - counted_lengths.drained.min(body_length);
+        if let (Some(record), Phase::Tagging(_)) = (&self.record, self.phase) {
+            let sent_bytes = (lengths.drained.min(lengths.queued - ALERT_LENGTH)).min(body_length);
+            let usage = Usage {
+                bytes: sent_bytes - std::mem::replace(&mut self.sent_bytes, sent_bytes),
+                // The descriptor's home counts the response.
+                responses: 0,
+            };
+            (context.environment.log).count_usage(record, usage, context.now);
+        }
     }
 
     /// Logs and counts the part of the response that this connection has tagged.
@@ -230,6 +253,7 @@ impl Attached {
             duration: context.now - self.started_at,
             released_bytes: to_body_length(emitted),
             claimed_sent_bytes: to_body_length(drained),
+            sent_bytes: self.sent_bytes,
             outcome: if is_drained {
                 Some(Outcome::ClaimedSent)
             } else {
@@ -246,10 +270,9 @@ impl Attached {
             body_offset,
             context,
         );
-        context
-            .environment
-            .log
-            .append_end(&summary.log_prefix, &end);
+        if let Some(record) = &self.record {
+            (context.environment.log).append_end(record, &summary.edge_name, &end);
+        }
         release_descriptor(self.descriptor, ending);
     }
 }

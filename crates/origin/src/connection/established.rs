@@ -266,6 +266,7 @@ impl Established {
 
     pub(super) fn handle_tick(&mut self, context: &mut Context) -> Transition {
         self.record_progress(context);
+        self.count_progress(context);
         self.update_descriptor(context)?;
         self.release_cold_permit(context.now);
         if self.requests.bytes.is_empty() {

@@ -1,4 +1,4 @@
-//! Follows each response from its start to its outcome, for the logs and the edge's evidence.
+//! Follows each response from its start to its outcome, for the logs, the statistics and the edge's evidence.
 
 use std::{
     collections::VecDeque,
@@ -10,6 +10,7 @@ use http::StatusCode;
 use splitkey_admin_api::{
     cuts::{MIN_THRESHOLD, NetworkHash, SampleFile},
     evidence::{ByteKind, Outcome},
+    heavy_hitters::Usage,
 };
 use splitkey_http::{Body, Request, Response};
 use splitkey_link::frame::CloseReason;
@@ -18,8 +19,9 @@ use splitkey_tls::Mode;
 
 use super::{Context, Established, established::Phase};
 use crate::{
-    access_log::{End, Entry},
+    access_log::End,
     metrics::METRICS,
+    traffic::{RecordText, RequestedContent, ResponseRecord},
 };
 
 const MAX_SAMPLE_PATH_LENGTH: usize = 1024;
@@ -27,6 +29,9 @@ const MAX_SAMPLE_PATH_LENGTH: usize = 1024;
 /// Socket buffers can hold megabytes that the edge claims as sent. So a long response that is the
 /// connection's last stays open for this long after the claim, and a reset still counts against it.
 const RESET_PERIOD: Duration = Duration::from_secs(1);
+
+/// The statistics include a response's progress once it has run for this long.
+const PROGRESS_DELAY: Duration = Duration::from_secs(1);
 
 /// Why a connection ends.
 #[derive(Clone, Copy)]
@@ -73,23 +78,48 @@ pub(super) struct OpenResponse {
     started_at: Instant,
     /// When the edge claimed to have sent all of it.
     claimed_at: Option<Instant>,
-    /// The start of its line in the outcome log, if that is enabled.
-    log_prefix: Box<[u8]>,
+    /// The length of the content, if the body is its manifest.
+    granted_length: Option<u64>,
+    /// The sent bytes that the statistics include.
+    counted_length: u64,
+    /// `None` without logs and statistics.
+    record: Option<ResponseRecord>,
 }
 
 impl OpenResponse {
     pub fn to_summary(&self, client_address: IpAddr, context: &Context) -> ResponseSummary {
+        let (edge_name, mut log_prefix) = (context.peer.identity.name.clone(), Vec::new());
+        if let Some(record) = &self.record {
+            record.write_outcome_prefix(&edge_name, &mut log_prefix);
+        }
         ResponseSummary {
-            edge_name: context.peer.identity.name.clone(),
+            edge_name,
             client_address,
             body_length: self.body_length,
-            log_prefix: self.log_prefix.clone(),
+            log_prefix: log_prefix.into(),
+        }
+    }
+
+    /// Returns how much of the body is before `offset` of the connection's output.
+    fn to_body_length(&self, offset: u64) -> u64 {
+        offset.saturating_sub(self.body_start).min(self.body_length)
+    }
+
+    /// Adds `responses`, and the part of `sent_bytes` that they lack, to the statistics.
+    #[inline]
+    fn count_usage(&mut self, sent_bytes: u64, responses: u64, context: &Context) {
+        let bytes = sent_bytes.saturating_sub(self.counted_length);
+        self.counted_length += bytes;
+        if let Some(record) = &self.record {
+            (context.environment.log).count_usage(record, Usage { bytes, responses }, context.now);
         }
     }
 }
 
 pub(super) struct OutcomeTracker {
     responses: VecDeque<OpenResponse>,
+    /// Of the response that starts next.
+    pub next_content: RequestedContent,
     /// Until the first request shows whether the client is a DNS server.
     handshake_duration: Option<Duration>,
     is_probe: bool,
@@ -101,6 +131,7 @@ impl OutcomeTracker {
     pub fn new(handshake_duration: Duration) -> Self {
         Self {
             responses: VecDeque::new(),
+            next_content: RequestedContent::default(),
             handshake_duration: Some(handshake_duration),
             is_probe: false,
             counted_released_length: 0,
@@ -111,7 +142,7 @@ impl OutcomeTracker {
     /// Returns the memory that `response` occupies until it ends.
     pub fn add_response(&mut self, response: Option<OpenResponse>, body_start: u64) -> u64 {
         response.map_or(0, |response| {
-            let cost = response.log_prefix.len() as u64;
+            let cost = (response.record.as_ref()).map_or(0, ResponseRecord::get_text_length);
             self.responses.push_back(OpenResponse {
                 body_start,
                 ..response
@@ -144,6 +175,7 @@ impl Established {
         self.repeats_requests = request.repeats_after_close();
         let (environment, peer) = (&mut *context.environment, &mut *context.peer);
         let (tracker, mode) = (&mut self.outcomes, self.transport.get_mode());
+        let content = std::mem::take(&mut tracker.next_content);
         let handshake_duration = tracker.handshake_duration.take();
         tracker.is_probe =
             (request.probe_token).is_some_and(|token| environment.evidence.is_probe_token(token));
@@ -174,28 +206,26 @@ impl Established {
                 cuts.sample_file = Some(file);
             }
         }
-        let log_prefix = environment.log.append_start(
-            request.get_host(),
-            &Entry {
-                client_address: self.client_address,
-                edge: &peer.identity.name,
-                mode: mode.as_str(),
-                method: request.method,
-                target: request.target,
-                protocol: request.get_protocol(),
-                status: response.status.as_u16(),
-                body_length,
-                referer: request.referer,
-                user_agent: request.user_agent,
-            },
-        );
+        let record = environment.log.allocate_id().map(|id| ResponseRecord {
+            id,
+            client_address: self.client_address,
+            mode,
+            status: response.status.as_u16(),
+            body_length,
+            text: RecordText::new(request, &content),
+        });
+        if let Some(record) = &record {
+            environment.log.append_start(record, &peer.identity.name);
+        }
         Some(OpenResponse {
             body_start: 0,
             end: u64::MAX,
             body_length,
             started_at: context.now,
             claimed_at: None,
-            log_prefix,
+            granted_length: content.granted_length,
+            counted_length: 0,
+            record,
         })
     }
 
@@ -216,9 +246,19 @@ impl Established {
             let Some(response) = self.outcomes.responses.pop_front_if(has_ended) else {
                 break;
             };
-            self.record_outcome(&response, Some(Outcome::ClaimedSent), context);
+            self.record_outcome(response, Some(Outcome::ClaimedSent), context);
         }
         splitkey_link::release_spare_capacity(&mut self.outcomes.responses);
+    }
+
+    /// Lets the statistics show a long download while it runs.
+    pub(super) fn count_progress(&mut self, context: &Context) {
+        if let Some(response) = self.outcomes.responses.front_mut()
+            && context.has_elapsed(response.started_at, PROGRESS_DELAY)
+        {
+            let sent_bytes = response.to_body_length(self.transport.get_drained_length());
+            response.count_usage(sent_bytes, 0, context);
+        }
     }
 
     fn count_bytes(&mut self, context: &mut Context) {
@@ -266,22 +306,27 @@ impl Established {
                 Some(_) => Some(Outcome::ClaimedSent),
                 None => outcome,
             };
-            self.record_outcome(&response, outcome, context);
+            self.record_outcome(response, outcome, context);
         }
     }
 
     fn record_outcome(
         &self,
-        response: &OpenResponse,
+        mut response: OpenResponse,
         outcome: Option<Outcome>,
         context: &mut Context,
     ) {
-        let to_body_length =
-            |offset: u64| (offset.saturating_sub(response.body_start)).min(response.body_length);
+        let released_bytes = response.to_body_length(self.transport.get_emitted_length());
+        let claimed_sent_bytes = response.to_body_length(self.transport.get_drained_length());
         let end = End {
             duration: response.claimed_at.unwrap_or(context.now) - response.started_at,
-            released_bytes: to_body_length(self.transport.get_emitted_length()),
-            claimed_sent_bytes: to_body_length(self.transport.get_drained_length()),
+            released_bytes,
+            claimed_sent_bytes,
+            // An edge reports no reads of digest mode, and no credit after an orderly close.
+            sent_bytes: response.granted_length.unwrap_or(match outcome {
+                Some(Outcome::Released) => released_bytes,
+                _ => claimed_sent_bytes,
+            }),
             outcome,
         };
         count_outcome(
@@ -291,7 +336,10 @@ impl Established {
             end.claimed_sent_bytes,
             context,
         );
-        (context.environment.log).append_end(&response.log_prefix, &end);
+        response.count_usage(end.sent_bytes, 1, context);
+        if let Some(record) = &response.record {
+            (context.environment.log).append_end(record, &context.peer.identity.name, &end);
+        }
     }
 }
 

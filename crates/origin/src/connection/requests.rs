@@ -28,6 +28,7 @@ use super::{
 use crate::{
     admission::{BodyPermit, ColdBody, Queue, Refusal, Stage, Work},
     lease::needs_saved_lease,
+    traffic::RequestedContent,
 };
 
 /// Bounds the work that one connection's pipeline causes in one turn of its worker.
@@ -128,6 +129,7 @@ impl Established {
                 break;
             };
             let response = context.environment.site.create_response(&request, state);
+            self.outcomes.next_content = RequestedContent::new(&request);
             if is_last_request {
                 self.prepare_sealing(&mut request, &response.body, context);
             }
@@ -242,7 +244,8 @@ impl Established {
         match self.admit_response(&mut request, &mut response, lookups, context) {
             Ok(permit) => {
                 if self.transport.get_mode() == Mode::Digest && request.method != "HEAD" {
-                    replace_body_with_manifest(&mut response, context);
+                    self.outcomes.next_content.granted_length =
+                        replace_body_with_manifest(&mut response, context);
                     // A digest client reads no trailer. `splitkey proxy` writes its own.
                     response.move_trailer_to_head();
                 }
@@ -532,10 +535,11 @@ fn classify_body(
     })
 }
 
-fn replace_body_with_manifest(response: &mut Response, context: &mut Context) {
+/// Returns the length of the replaced body, or `None` if it is not a blob's.
+fn replace_body_with_manifest(response: &mut Response, context: &mut Context) -> Option<u64> {
     let body_length = response.body.get_length();
     let Body::Blob(blob, parts) = &mut response.body else {
-        return;
+        return None;
     };
     context.environment.store.grant_lease(*blob);
     let counts = &mut context.peer.recorder.get_observations().counts;
@@ -544,6 +548,7 @@ fn replace_body_with_manifest(response: &mut Response, context: &mut Context) {
     let manifest = signer.create_manifest(&context.peer.identity, *blob, mem::take(parts));
     response.body = Body::Text(serde_json::to_vec(&manifest).expect("a manifest is valid JSON"));
     response.add_field(BODY_HEADER, &[b"manifest"]);
+    Some(body_length)
 }
 
 fn add_digest(response: &mut Response, context: &Context) -> Result<(), Refusal> {

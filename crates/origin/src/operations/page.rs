@@ -1,6 +1,6 @@
 //! The read-only status page. The template escapes every value, and the only script refreshes it.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use axum::{Router, extract::Query, response::Html, routing::get};
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
@@ -10,6 +10,7 @@ use splitkey_admin_api::{
     problems::{Severity, find_edge_problem},
     status::{EdgeStatus, OriginStatus, RegionStatus, SiteStatus, collect_status},
     summary::ProblemLine,
+    traffic::{Dimension, TrafficReport, collect_traffic},
     view::Row,
 };
 use splitkey_catalog::ClusterView;
@@ -22,6 +23,9 @@ use super::chart::render_charts;
 const REFRESH_SECONDS: u32 = 10;
 /// A larger fleet's overview lists only edges with a problem, and at most this many.
 const MAX_OVERVIEW_EDGE_COUNT: usize = 30;
+
+const TRAFFIC_PERIOD: Duration = Duration::from_hours(1);
+const MAX_TRAFFIC_ROW_COUNT: usize = 5;
 
 /// The page asks the cluster's members, or the `configured` origins while it knows none.
 pub fn create_page_router(
@@ -49,9 +53,16 @@ pub fn create_page_router(
         } else {
             members
         };
-        let status = collect_status(&client, &origins).await;
+        let (status, traffic) = tokio::join!(
+            collect_status(&client, &origins),
+            collect_traffic(&client, &origins, TRAFFIC_PERIOD)
+        );
+        let traffic = traffic.create_report(&Dimension::ALL, MAX_TRAFFIC_ROW_COUNT);
         let region = query.get("region").map(String::as_str);
-        (headers, Html(render_page(&status, region).into_string()))
+        (
+            headers,
+            Html(render_page(&status, &traffic, region).into_string()),
+        )
     };
     let script = (
         [
@@ -65,7 +76,7 @@ pub fn create_page_router(
         .route("/page.js", get(script))
 }
 
-fn render_page(status: &SiteStatus, region: Option<&str>) -> Markup {
+fn render_page(status: &SiteStatus, traffic: &TrafficReport, region: Option<&str>) -> Markup {
     let time = humantime::format_rfc3339_seconds(status.time)
         .to_string()
         .replace('T', " ")
@@ -95,7 +106,7 @@ fn render_page(status: &SiteStatus, region: Option<&str>) -> Markup {
                     p {
                         time { (time) } " · refreshes every " (REFRESH_SECONDS) " s · "
                         @if region.is_none() {
-                            @for id in ["origins", "regions", "edges"] { a href={ "#" (id) } { (id) } " · " }
+                            @for id in ["origins", "regions", "edges", "traffic"] { a href={ "#" (id) } { (id) } " · " }
                         }
                         a href="metrics" { "metrics" }
                     }
@@ -104,7 +115,7 @@ fn render_page(status: &SiteStatus, region: Option<&str>) -> Markup {
                     (render_summary(status, region))
                     @match region {
                         Some(region) => (render_region(status, region)),
-                        None => (render_overview(status)),
+                        None => { (render_overview(status)) (render_traffic(traffic)) }
                     }
                     p {
                         "Requests, Refusals, Cut and Handshake cover the last minute; a client's abort counts as a cut. "
@@ -214,6 +225,19 @@ fn render_overview(status: &SiteStatus) -> Markup {
             }
             @if !status.revoked_edges.is_empty() {
                 p { "Revoked: " (format_names(status.revoked_edges.iter().map(String::as_str))) }
+            }
+        }
+    }
+}
+
+fn render_traffic(traffic: &TrafficReport) -> Markup {
+    let tables = Dimension::ALL.map(|dimension| traffic.list_rows(dimension));
+    html! {
+        section #traffic {
+            h2 { "Traffic" }
+            @for note in traffic.list_notes() { p { (note) } }
+            @for rows in tables.into_iter().filter(|rows| !rows.is_empty()) {
+                (render_table(rows.into_iter()))
             }
         }
     }

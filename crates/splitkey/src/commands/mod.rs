@@ -28,6 +28,7 @@ mod revoke;
 mod rollback;
 mod rotate_ca;
 mod settings;
+mod stats;
 mod status;
 mod takedown;
 
@@ -53,6 +54,10 @@ pub enum Command {
     Revoke(revoke::Arguments),
     /// Show the state of the origins and edges
     Status(status::Arguments),
+    /// Show who has taken what, by archive, path, network, agent and mode
+    Stats(stats::Arguments),
+    /// Show who is taking what now, and refresh it
+    Top(stats::TopArguments),
     /// Check a configuration, certificates, limits, reachability, quorum and CAA
     Doctor(doctor::Arguments),
     /// Run an origin in the foreground
@@ -116,6 +121,8 @@ impl Command {
             Self::RotateCa(arguments) => rotate_ca::run(arguments),
             Self::Revoke(arguments) => revoke::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Stats(arguments) => stats::run(arguments).await,
+            Self::Top(arguments) => stats::run_top(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Origin(arguments) => daemon::run::<OriginNode>(arguments).await,
             Self::Edge(arguments) => daemon::run::<EdgeNode>(arguments).await,

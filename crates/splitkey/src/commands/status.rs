@@ -96,7 +96,7 @@ fn format_problem_group(group: &ProblemGroup) -> String {
     )
 }
 
-fn format_rows(rows: Vec<Row>) -> String {
+pub(super) fn format_rows(rows: Vec<Row>) -> String {
     let headings = rows.first().map(|row| {
         row.iter()
             .map(|(heading, _)| heading.to_uppercase())

@@ -160,7 +160,7 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
         assert_eq!(in_dns_counts.sum::<usize>() as u64, edge_count / 100 * 95);
         assert_eq!(status.history[20].refusals_per_second, ORIGIN_COUNT as f64);
 
-        let page = render_page(&status, None).into_string();
+        let page = render_page(&status, &create_empty_traffic(), None).into_string();
         // A failure's output can be opened in a browser.
         println!("{page}");
         assert!(page.contains("out of DNS; above 90%"));
@@ -169,7 +169,7 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
         assert!(offsets.is_sorted());
         assert!(!page.contains("edge-12<") && !page.contains("NaN"));
 
-        let page = render_page(&status, Some("region-12")).into_string();
+        let page = render_page(&status, &create_empty_traffic(), Some("region-12")).into_string();
         assert_eq!(
             page.matches(">edge-").count() as u64,
             edge_count / REGION_COUNT
@@ -179,7 +179,8 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
 
 #[test]
 fn unknown_region_stays_text() {
-    let page = render_page(&create_status(1), Some("<script>")).into_string();
+    let page =
+        render_page(&create_status(1), &create_empty_traffic(), Some("<script>")).into_string();
     assert!(page.contains("Region &lt;script&gt;"));
 }
 
@@ -262,7 +263,7 @@ fn assert_problems(
         (status.severity, &kinds[..]),
         (expected_severity, expected_kinds)
     );
-    let page = render_page(&status, None).into_string();
+    let page = render_page(&status, &create_empty_traffic(), None).into_string();
     assert!(!kinds.is_empty() || !page.contains("problem\""), "{page}");
     assert!(!page.contains("os error"), "{page}");
     page
@@ -373,10 +374,14 @@ fn quiet_minutes_do_not_scale_the_chart_of_the_origin_share() {
     let mut status = create_status(4);
     status.history[10].delivered_bytes_per_second = 19e3;
     status.history[30].delivered_bytes_per_second = 1e6;
-    let page = render_page(&status, None).into_string();
+    let page = render_page(&status, &create_empty_traffic(), None).into_string();
     let chart = page.split("<figure>").nth(4).unwrap();
     assert!(
         chart.contains("peak 800%") && chart.contains("<span>10%</span><span>5%</span>"),
         "{chart}"
     );
+}
+
+fn create_empty_traffic() -> TrafficReport {
+    splitkey_admin_api::traffic::SiteTraffic::default().create_report(&Dimension::ALL, 0)
 }

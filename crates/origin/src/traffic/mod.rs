@@ -1,0 +1,10 @@
+//! Who takes what, and the operator's limits on it.
+
+mod record;
+mod statistics;
+
+pub use self::statistics::Statistics;
+pub(crate) use self::{
+    record::{Field, RecordText, RequestedContent, ResponseRecord},
+    statistics::StatisticsRecorder,
+};
