@@ -13,7 +13,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster
-from regressions.support.commands import apply_settings
+from regressions.support.commands import apply_settings, upgrade_stopped_site
 from regressions.support.programs import run_program
 
 
@@ -37,12 +37,7 @@ def test_redirect_removed_before_upgrade_keeps_date():
                 apply_settings(cluster, "# still no settings\n")
 
         def upgrade_cluster(binary=BINARY):
-            cluster.program.unlink()
-            cluster.program.symlink_to(binary)
-            for node in cluster.origins + cluster.edges:
-                cluster.kill_node(node)
-                cluster.start_node(node)
-                cluster.wait_until_ready(node)
+            upgrade_stopped_site(cluster, binary)
             time.sleep(10)  # The leader starts the next catalog format in the background.
 
         cluster.publish_files({"latest/index": b"own"})

@@ -124,6 +124,25 @@ def install_binary(cluster, binary):
     temporary_path.replace(cluster.program)
 
 
+def upgrade_stopped_site(cluster, binary):
+    """Stops every node and starts it with `binary`, as a site of a release before 0.4.0 must."""
+    for node in cluster.origins + cluster.edges:
+        cluster.kill_node(node)
+    install_binary(cluster, binary)
+    for node in cluster.origins + cluster.edges:
+        cluster.start_node(node)
+    for node in cluster.origins + cluster.edges:
+        cluster.wait_until_ready(node)
+
+
+def upgrade_edges(cluster, binary):
+    """Installs `binary` and starts the edges with it. They become ready only once an origin serves."""
+    install_binary(cluster, binary)
+    for edge in cluster.edges:
+        cluster.kill_node(edge)
+        cluster.start_node(edge)
+
+
 def run_logged(cluster, command, *arguments, **options):
     result = cluster.run_command(command, *arguments, **options)
     text = " ".join([command, *map(str, arguments)]).replace(str(cluster.directory) + "/", "")
