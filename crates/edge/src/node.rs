@@ -24,7 +24,8 @@ const DIGEST_QUEUE_LENGTH: usize = 4096;
 const DRAIN_LINGER: Duration = Duration::from_millis(250);
 pub const FILL_THREAD_NAME: &str = "fill";
 const MAX_FILL_THREAD_COUNT: usize = 8;
-const MAX_DISK_THREAD_COUNT: usize = 40;
+/// Exceeds what one disk can hold when it hangs.
+const MAX_THREADS_PER_DISK: usize = 40;
 
 /// A running edge. It serves until the process exits.
 pub struct EdgeNode {
@@ -217,7 +218,7 @@ fn start_fill_runtime(config: &EdgeConfig) -> std::io::Result<&'static runtime::
                 .div_ceil(2)
                 .min(MAX_FILL_THREAD_COUNT),
         )
-        .max_blocking_threads(MAX_DISK_THREAD_COUNT)
+        .max_blocking_threads(MAX_THREADS_PER_DISK * config.cache.count_disks())
         .thread_name(FILL_THREAD_NAME)
         .enable_all()
         .build()?;

@@ -22,7 +22,7 @@ TIMEOUT = 20
 
 
 @pytest.mark.bug("X17")
-@pytest.mark.bug("X17", "--upgrade", xfail=True, strict=False)
+@pytest.mark.bug("X17", "--upgrade")
 def test_takedown_misses_corrupt_segment_id():
     # A slot is a segment ID, an offset and a length.
     SLOT, SLOT_COUNT = struct.Struct("<QII"), 1024

@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use prometheus::{
-    IntCounter, IntGauge, register_int_counter, register_int_counter_vec, register_int_gauge,
+    IntCounter, IntGauge, IntGaugeVec, register_int_counter, register_int_counter_vec,
+    register_int_gauge, register_int_gauge_vec,
 };
 
 /// Where content was found.
@@ -21,6 +22,8 @@ pub(super) struct Metrics {
     pub read_timeouts: IntCounter,
     pub write_errors: IntCounter,
     pub disk_used_bytes: IntGauge,
+    /// By directory.
+    pub disk_up: IntGaugeVec,
 }
 
 pub(super) static METRICS: LazyLock<Metrics> =
@@ -49,6 +52,11 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         disk_used_bytes: register_int_gauge!(
             "splitkey_edge_cache_disk_used_bytes",
             "Disk space charged to cached segments"
+        )?,
+        disk_up: register_int_gauge_vec!(
+            "splitkey_edge_cache_disk_up",
+            "Whether the edge reads and writes this disk",
+            &["directory"]
         )?,
     })
 }

@@ -2,12 +2,13 @@
 
 use std::{collections::hash_map::Entry, sync::Arc};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use splitkey_link::fill::{FillUnit, Layout};
 use splitkey_store::{BlobHash, Proof, RendezvousSeed, SEGMENT_SIZE, Segment};
 
 use super::{
     CHUNK_SIZE, Cache, Fetch,
-    disk::Write,
+    disk::{DiskTier, Write},
     fetch::{ChunkRequest, Delivery, Stage},
     memory::Chunk,
     metrics::{METRICS, Tier},
@@ -90,8 +91,12 @@ impl Cache {
         let fetch = entry.or_insert_with_key(create_fetch).clone();
         let delivery = fetch.add_request(request);
         drop(fetches);
-        if is_new && !uses_excerpt && self.0.disk.may_contain(fetch.segment_id()) {
-            self.0.runtime.spawn(self.clone().read_or_fill(fetch));
+        let disks = match is_new && !uses_excerpt {
+            true => self.0.disks.list_possible_holders(fetch.segment_id()),
+            false => Vec::new(),
+        };
+        if !disks.is_empty() {
+            (self.0.runtime).spawn(self.clone().read_or_fill(disks, fetch));
         } else {
             let is_raised = |stage| matches!(stage, Stage::Queued(old) if request.priority < old);
             if is_new || is_raised(fetch.state.lock().stage) {
@@ -107,41 +112,51 @@ impl Cache {
         let segment_id = segment.compute_id();
         let length = lengths.get(&segment_id).unwrap_or(0) + excerpt.size();
         let is_allowed = length <= segment.size() / EXCERPT_FRACTION_DIVISOR
-            && !self.0.disk.contains(segment_id);
+            && !self.0.disks.contains(segment_id);
         if is_allowed {
             lengths.insert(segment_id, length);
         }
         is_allowed
     }
 
-    async fn read_or_fill(self, fetch: Arc<Fetch>) {
-        let (cache, read_fetch) = (self.clone(), fetch.clone());
-        let read = move || cache.read_from_disk(read_fetch);
-        if !self.0.disk_reads.run_read(read).await {
-            METRICS.read_timeouts.inc();
-            let timeout_count = METRICS.read_timeouts.get();
-            if timeout_count.is_power_of_two() {
-                tracing::warn!(timeout_count, "the cache's disk does not answer");
+    /// Asks `disks` at the same time, so that one which hangs does not hide a copy on another.
+    async fn read_or_fill(self, disks: Vec<Arc<DiskTier>>, fetch: Arc<Fetch>) {
+        let mut reads = FuturesUnordered::from_iter(disks.iter().map(|disk| {
+            let (cache, read_disk, fetch) = (self.clone(), disk.clone(), fetch.clone());
+            (disk.reads).run_read(move || cache.read_from_disk(&read_disk, &fetch))
+        }));
+        while let Some(result) = reads.next().await {
+            match result {
+                Some(true) => return,
+                Some(false) => {}
+                None => {
+                    METRICS.read_timeouts.inc();
+                    let timeout_count = METRICS.read_timeouts.get();
+                    if timeout_count.is_power_of_two() {
+                        tracing::warn!(timeout_count, "the cache's disk does not answer");
+                    }
+                }
             }
-            self.enqueue_fill(fetch);
         }
+        self.enqueue_fill(fetch);
     }
 
-    /// Reads the requested chunks, and queues a fill if one is missing. Waits for the disk.
-    fn read_from_disk(&self, fetch: Arc<Fetch>) {
+    /// Reads the requested chunks. Returns false if one is missing. Waits for the disk.
+    fn read_from_disk(&self, disk: &DiskTier, fetch: &Fetch) -> bool {
         let segment = fetch.segment();
-        while self.retain_if_requested(&fetch) {
+        while self.retain_if_requested(fetch) {
             let Some(index) = fetch.state.lock().get_awaited_index() else {
                 continue;
             };
-            let chunk = (self.0.disk).read_chunk((segment, fetch.segment_id()), index, true);
+            let chunk = disk.read_chunk((segment, fetch.segment_id()), index, true);
             let Some((data, proof)) = chunk else {
-                return self.enqueue_fill(fetch);
+                return false;
             };
             let start = segment.range().start + index as u64 * CHUNK_SIZE;
             fetch.publish_chunk(start, data, &proof, Tier::Disk);
         }
         self.0.takedowns.record_insertion(segment.blob);
+        true
     }
 
     /// Returns whether `fetch` has a request and has not been dequeued. Ends it if it has no request.
@@ -235,16 +250,16 @@ impl Cache {
             chunks: chunks.iter().map(|chunk| chunk.data.clone()).collect(),
             proof: chunks[0].proof.clone(),
             is_only_copy,
-            report_end: Box::new(move || {
-                cache.end_fetch(&fetch);
-                charge.into_iter().for_each(Charge::start_next_fills);
-            }),
+        };
+        let report_end = move || {
+            cache.end_fetch(&fetch);
+            charge.into_iter().for_each(Charge::start_next_fills);
         };
         let takedown = self.0.takedowns.find_takedown(unit.segment().blob);
         if unit.is_excerpt() || takedown.is_some() {
-            (write.report_end)();
+            report_end();
         } else {
-            self.0.disk.queue_write(write);
+            self.0.disks.queue_write(write, Box::new(report_end));
         }
     }
 

@@ -4,8 +4,10 @@
 //! a source after BLAKE3 verification, or from a file after a checksum, so damage on disk is a miss
 //! and fails no client.
 
+mod config;
 mod disk;
-mod disk_reads;
+mod disk_monitor;
+mod disk_set;
 mod fetch;
 mod memory;
 mod metrics;
@@ -18,81 +20,31 @@ mod server;
 mod source;
 mod takedowns;
 
-use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc, time::Instant};
+use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
-use bytesize::ByteSize;
 use futures::{Stream, TryStreamExt, future::poll_fn, stream};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use splitkey_link::fill::{CHUNK_SIZE, FillUnit};
 use splitkey_store::{BlobRef, Segment, align_to_groups};
 use tokio::runtime::Handle;
 
-use self::{
-    disk::DiskTier,
-    memory::{Chunk, MemoryTier},
-    reader::Requester,
-    scheduler::Scheduler,
-};
 pub use self::{
+    config::{CacheConfig, DiskConfig},
     fetch::Fetch,
     reader::Reader,
     receive::ReceiveError,
     source::{FetchError, Source},
 };
+use self::{
+    disk_set::DiskSet,
+    memory::{Chunk, MemoryTier},
+    reader::Requester,
+    scheduler::Scheduler,
+};
 
-const MIN_MEMORY_SIZE: ByteSize = ByteSize::mib(4);
 /// Segments whose excerpts are counted. A segment that is forgotten starts again from zero.
 const EXCERPT_COUNTER_COUNT: usize = 1 << 16;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct CacheConfig {
-    /// Disk space for cached content.
-    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
-    pub disk_size: ByteSize,
-    /// Memory for verified content, allocated as it is used. Defaults to a quarter of the machine's memory.
-    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
-    pub memory_size: ByteSize,
-    /// Largest share of `disk_size` for rarely requested segments that this edge keeps for its region.
-    pub pooled_percent: u8,
-}
-
-impl CacheConfig {
-    pub fn validate(&self) -> io::Result<()> {
-        let CacheConfig {
-            memory_size,
-            pooled_percent,
-            ..
-        } = *self;
-        let reject = |message| Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        if memory_size < MIN_MEMORY_SIZE {
-            return reject(format!(
-                "cache.memory_size is {memory_size}; expected at least {MIN_MEMORY_SIZE}"
-            ));
-        }
-        if pooled_percent > 95 {
-            return reject(format!(
-                "cache.pooled_percent is {pooled_percent}; expected at most 95"
-            ));
-        }
-        Ok(())
-    }
-}
-
-impl Default for CacheConfig {
-    fn default() -> Self {
-        let system = rustix::system::sysinfo();
-        Self {
-            disk_size: ByteSize::gib(100),
-            memory_size: ByteSize::mib(
-                (system.totalram as u64 * u64::from(system.mem_unit) / 4) >> 20,
-            ),
-            pooled_percent: 80,
-        }
-    }
-}
 
 /// Content that could not be obtained, retries included.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -119,8 +71,7 @@ pub struct Cache(Arc<Inner>);
 
 struct Inner {
     memory: Arc<MemoryTier>,
-    disk: Arc<DiskTier>,
-    disk_reads: disk_reads::DiskReads,
+    disks: DiskSet,
     source: Arc<dyn Source>,
     /// Is locked after `scheduler`, and before the state of a fetch.
     fetches: Mutex<HashMap<FillUnit, Arc<Fetch>>>,
@@ -129,7 +80,6 @@ struct Inner {
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
     read_ahead_budget: Arc<read_ahead::Budget>,
-    opened_at: Instant,
     runtime: Handle,
 }
 
@@ -146,15 +96,13 @@ impl Cache {
         let is_owned = move |segment_id| owners.is_regional_owner(segment_id);
         Ok(Self(Arc::new(Inner {
             memory: Arc::new(MemoryTier::new(config.memory_size.0)),
-            disk: DiskTier::open(directory.into(), config, is_owned)?,
-            disk_reads: disk_reads::DiskReads::new(),
+            disks: DiskSet::open(directory.into(), config, is_owned)?,
             fetches: Mutex::default(),
             scheduler: Scheduler::new(source.get_hop_budget()).into(),
             source,
             takedowns: Default::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
             read_ahead_budget: read_ahead::Budget::new(config.memory_size.0),
-            opened_at: Instant::now(),
             runtime: Handle::current(),
         })))
     }
@@ -186,10 +134,10 @@ impl Cache {
             .try_flatten()
     }
 
-    /// Leaves the directory to another process: from now on this cache reads it, but neither adds
+    /// Leaves the directories to another process: from now on this cache reads them, but neither adds
     /// nor evicts files. It also gives up three quarters of its memory tier.
     pub fn stop_writing(&self) {
-        self.0.disk.stop_writing();
+        self.0.disks.stop_writing();
         self.0.memory.shrink();
     }
 
@@ -199,7 +147,7 @@ impl Cache {
             hit_bytes: read_bytes[metrics::Tier::Memory as usize].get()
                 + read_bytes[metrics::Tier::Disk as usize].get(),
             miss_bytes: read_bytes[metrics::Tier::Fill as usize].get(),
-            disk_used_bytes: self.0.disk.get_used_bytes(),
+            disk_used_bytes: self.0.disks.get_used_bytes(),
             memory_used_bytes: self.0.memory.get_used_bytes(),
             fetch_count: self.0.fetches.lock().len(),
         }

@@ -113,7 +113,7 @@ impl Reader {
             return;
         }
         let request = self.create_request(self.range.start / CHUNK_SIZE, true);
-        let is_on_disk = || (self.cache.0.disk).contains(request.unit.segment().compute_id());
+        let is_on_disk = || (self.cache.0.disks).contains(request.unit.segment().compute_id());
         if self.cache.peek_chunk(request).is_some() || is_on_disk() {
             return;
         }
@@ -241,7 +241,7 @@ impl Reader {
             let (cache, segment) = (&self.cache.0, request.unit.segment());
             let (segment_id, index) = (segment.compute_id(), request.index % CHUNKS_PER_SEGMENT);
             let (data, proof) =
-                (cache.disk).read_chunk((segment, segment_id), index as _, false)?;
+                (cache.disks).read_resident_chunk((segment, segment_id), index as _)?;
             let key = ChunkKey::new(segment.into(), request.index * CHUNK_SIZE);
             let chunk = Chunk::new(key, data, proof, segment_id, Tier::Disk);
             cache.memory.insert_chunk(chunk.clone());
@@ -302,7 +302,7 @@ impl Reader {
         // Hits on a hot chunk are sampled, because they all take the same lock.
         let is_sampled = earlier_reader_count < 64 || earlier_reader_count.is_multiple_of(16);
         if tier != Tier::Fill && is_new_segment && is_sampled {
-            cache.disk.record_hit(chunk.segment_id);
+            cache.disks.record_hit(chunk.segment_id);
         }
         if self.requester == Requester::Client {
             let length = chunk.get_end() - offset;

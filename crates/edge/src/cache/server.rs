@@ -55,7 +55,7 @@ impl Cache {
             true => presence.any(|is_present| is_present),
             false => presence.all(|is_present| is_present),
         };
-        is_in_memory || self.0.disk.contains(segment.compute_id())
+        is_in_memory || self.0.disks.contains(segment.compute_id())
     }
 
     /// Returns whether [`Self::has_segment`] holds by [`PUSH_TIMEOUT`].

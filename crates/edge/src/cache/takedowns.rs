@@ -7,16 +7,13 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
-use parking_lot::{Mutex, RwLock};
-use splitkey_store::{BlobRef, Segment};
+use futures::future::join_all;
+use parking_lot::RwLock;
+use splitkey_store::BlobRef;
 
-use super::{Cache, Inner};
-
-/// In a restart in place, the previous process stops writing within this time.
-const MAX_RESTART_TIME: Duration = Duration::from_mins(2);
+use super::{Cache, disk::DiskTier};
 
 /// A reader that holds one defers the next removal of its blob from memory.
 #[derive(Clone, Default)]
@@ -27,10 +24,6 @@ pub(super) struct Takedown {
 #[derive(Default)]
 pub(super) struct Takedowns {
     blobs: RwLock<HashMap<BlobRef, Takedown>>,
-    /// Those that have been removed from memory, but not yet from the disk.
-    pending_blobs: Mutex<HashSet<BlobRef>>,
-    /// Keeps a disk that hangs from taking one more thread at each call.
-    disk_lock: Mutex<()>,
 }
 
 impl Takedowns {
@@ -64,43 +57,29 @@ impl Takedowns {
     }
 }
 
-impl Inner {
-    /// Waits for the disk.
-    fn remove_pending_blobs(&self) {
-        self.disk.release_space();
-        let has_other_writer =
-            self.opened_at.elapsed() < MAX_RESTART_TIME || self.disk.is_read_only();
-        let mut blobs = std::mem::take(&mut *self.takedowns.pending_blobs.lock());
-        if (self.disk).index_foreign_records(has_other_writer || !blobs.is_empty()) {
-            blobs.extend(self.takedowns.blobs.read().keys());
-        }
-        if !blobs.is_empty() {
-            for segment in blobs.iter().copied().flat_map(Segment::list) {
-                self.disk.remove_segment(&segment);
-            }
-            self.disk.remove_unpadded_packs();
-        }
-    }
-}
-
 impl Cache {
-    /// Deletes taken-down content from memory and disk, and must be called periodically.
-    /// `new_list` replaces the list of all taken-down blobs. While an earlier call waits for the
-    /// disk, this one changes only the memory tier.
+    /// Deletes taken-down content from memory and disks, and must be called periodically.
+    /// `new_list` replaces the list of all taken-down blobs. A disk for which an earlier call still
+    /// waits delays neither the memory tier nor another disk.
     pub async fn enforce_takedowns(&self, new_list: Option<Vec<BlobRef>>) {
         let cache = self.0.clone();
-        let remove_blobs = move || {
+        let remove_from_memory = move || {
             let takedowns = &cache.takedowns;
             let mut blobs = new_list.map_or_else(HashSet::new, |list| takedowns.replace_list(list));
             blobs.extend(takedowns.take_reinserted_blobs());
             if !blobs.is_empty() {
                 cache.memory.remove_blobs(&blobs);
             }
-            takedowns.pending_blobs.lock().extend(blobs);
-            if let Some(_guard) = takedowns.disk_lock.try_lock() {
-                cache.remove_pending_blobs();
-            }
+            // Started here, so that the erasures do not depend on the caller's waiting for them.
+            let blobs = Arc::new(blobs);
+            let erase_from_disk = |disk: Arc<DiskTier>| {
+                let (inner, blobs) = (cache.clone(), blobs.clone());
+                let list_blobs = move || inner.takedowns.blobs.read().keys().copied().collect();
+                (cache.runtime).spawn_blocking(move || disk.erase_blobs(&blobs, list_blobs))
+            };
+            Vec::from_iter(cache.disks.list_open_disks().map(erase_from_disk))
         };
-        let _ = self.0.runtime.spawn_blocking(remove_blobs).await;
+        let erasures = self.0.runtime.spawn_blocking(remove_from_memory).await;
+        join_all(erasures.unwrap_or_default()).await;
     }
 }

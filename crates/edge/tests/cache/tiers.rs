@@ -24,7 +24,7 @@ use rustix::{
 };
 use splitkey_edge::cache::{Cache, CacheConfig, CacheError, Fetch, FetchError, Source};
 use splitkey_link::fill::{CHUNK_SIZE, SegmentResponse};
-use splitkey_store::{BlobRef, BlobStore, GROUP_SIZE, SEGMENT_SIZE};
+use splitkey_store::{BlobRef, BlobStore, GROUP_SIZE, SEGMENT_SIZE, Segment};
 use tokio::sync::Semaphore;
 
 use crate::{assert_serves, create_directory, generate_content, read_range, wait_until};
@@ -697,6 +697,41 @@ async fn takedown_erases_content_whose_slot_is_lost_or_damaged() {
             fixture.count_fills(&cache, &others).await,
             expected_fill_count
         );
+    }
+}
+
+#[tokio::test]
+async fn takedown_finds_misnamed_records_in_packs_without_checksums_and_spares_the_others() {
+    for (size, id_mask) in [(100, 1), (GROUP_SIZE, u64::MAX), (5_000_000, u64::MAX)] {
+        let fixture = Fixture::new();
+        let contents = [1, 2].map(|seed| generate_content(seed, size));
+        let [blob, _] = [0, 1].map(|index| fixture.store.insert(&contents[index]).unwrap());
+        let segment_ids = Vec::from_iter(Segment::list(blob).map(|segment| segment.compute_id()));
+        (fixture.count_fills(&fixture.open_cache(1024, 64), &contents)).await;
+        for path in fixture.list_files() {
+            let mut pack = fs::read(&path).unwrap();
+            // Release 0.3.0 wrote no block of checksums.
+            pack[16 * 1024..][..4096].fill(0);
+            for slot in pack[..16 * 1024].chunks_mut(16) {
+                let segment_id = u64::from_le_bytes(slot[..8].try_into().unwrap());
+                if segment_ids.contains(&segment_id) {
+                    slot[..8].copy_from_slice(&(segment_id ^ id_mask).to_le_bytes());
+                }
+            }
+            fs::write(path, pack).unwrap();
+        }
+        let cache = fixture.open_cache(1024, 64);
+        // A round checks at least one record.
+        for _ in 0..2 * segment_ids.len() {
+            cache.enforce_takedowns(Some(vec![blob])).await;
+        }
+        for path in fixture.list_files() {
+            for block in fs::read(path).unwrap().chunks(4096) {
+                let mut segments = contents[0].chunks(SEGMENT_SIZE as usize);
+                assert!(!segments.any(|segment| block[..32] == segment[..32]));
+            }
+        }
+        assert_eq!(fixture.count_fills(&cache, &contents[1..]).await, 0);
     }
 }
 

@@ -19,6 +19,7 @@ impl ConfigFile for EdgeConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
         let mut paths = get_credential_paths_mut(&mut self.credentials);
         paths.push(&mut self.data_directory);
+        paths.extend((self.cache.extra_disks.iter_mut()).map(|disk| &mut disk.directory));
         paths
     }
 
@@ -77,7 +78,12 @@ impl Daemon for EdgeNode {
     }
 
     fn check_files(config: &EdgeConfig, _: &Credentials) -> anyhow::Result<()> {
-        preflight::check_data_directory(&config.data_directory)
+        // One of several disks may fail or hang without stopping the edge.
+        let subdirectories = match config.cache.count_disks() {
+            1 => &["cache"][..],
+            _ => &[],
+        };
+        preflight::check_data_directory(&config.data_directory, subdirectories)
     }
 
     fn list_listen_addresses(config: &EdgeConfig) -> Vec<(&'static str, SocketAddr)> {

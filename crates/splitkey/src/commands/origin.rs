@@ -130,7 +130,7 @@ impl Daemon for OriginNode {
             (path.as_deref().map(preflight::check_log_file).transpose())
                 .with_context(|| format!("key `access_log.{key}`"))?;
         }
-        preflight::check_data_directory(&config.data_directory)
+        preflight::check_data_directory(&config.data_directory, &["blobs", "catalog"])
     }
 
     fn list_listen_addresses(config: &OriginConfig) -> Vec<(&'static str, SocketAddr)> {

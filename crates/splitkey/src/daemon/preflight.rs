@@ -100,9 +100,9 @@ async fn request_addresses(
     Ok((reply.ok()).map(|text| text.split(' ').flat_map(str::parse).collect()))
 }
 
-/// Checks that this user can write into `directory` and a node's subdirectories, or create them.
-pub fn check_data_directory(directory: &Path) -> anyhow::Result<()> {
-    for name in ["", "blobs", "catalog", "cache"] {
+/// Checks that this user can write into `directory` and its `subdirectories`, or create them.
+pub fn check_data_directory(directory: &Path, subdirectories: &[&str]) -> anyhow::Result<()> {
+    for name in [""].iter().chain(subdirectories) {
         let path = directory.join(name);
         let existing = path.ancestors().find(|path| path.exists());
         check_writable_directory(existing.unwrap_or(&path)).context("key `data_directory`")?;

@@ -69,10 +69,10 @@ impl Index {
         Some(self.entries.get(&segment_id)?.location)
     }
 
-    pub fn record_hit(&self, segment_id: u64) {
-        if let Some(entry) = self.entries.get(&segment_id) {
-            entry.has_hit.store(true, Relaxed);
-        }
+    /// Returns whether the segment is indexed.
+    pub fn record_hit(&self, segment_id: u64) -> bool {
+        let entry = self.entries.get(&segment_id);
+        (entry.inspect(|entry| entry.has_hit.store(true, Relaxed))).is_some()
     }
 
     /// Returns the location that `location` replaces. `is_only_copy` makes the segment pooled, whichever

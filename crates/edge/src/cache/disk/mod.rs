@@ -1,11 +1,14 @@
-//! The disk tier: an [`Index`] decides which segments are kept, and a [`Storage`] holds their records.
+//! The cache in one directory: an [`Index`] decides which segments are kept, and a [`Storage`] holds their records.
 //!
 //! Files are never synced. A read verifies what it returns, so a segment that is torn by a power
 //! loss, truncated or rotted is erased and counts as a miss.
 
 mod index;
+mod misnamed_records;
+mod reads;
 mod record;
 mod storage;
+mod takedowns;
 mod write;
 
 use std::{
@@ -14,23 +17,26 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
+use bytesize::ByteSize;
 use parking_lot::{Mutex, RwLock};
 use splitkey_store::{Proof, Segment, check_format_version};
 use tokio::runtime::Handle;
 
-pub(super) use self::write::Write;
+pub(super) use self::write::{EndReport, Write};
 use self::{
     index::Index,
+    reads::DiskReads,
     record::{StoredSegment, Trailer},
     storage::{Location, PackId, Storage},
+    takedowns::DiskTakedowns,
     write::WriteQueue,
 };
-use super::{CHUNK_SIZE, CacheConfig, metrics::METRICS};
+use super::{CHUNK_SIZE, metrics::METRICS};
 
 /// Shards keep the growth of an index of millions of segments from blocking lookups.
 const MAX_SHARD_COUNT: u64 = 64;
@@ -47,45 +53,67 @@ struct PackScan {
     has_failed: bool,
 }
 
+/// What all disks of a cache have in common.
+#[derive(Clone)]
+pub(super) struct DiskSettings {
+    pub pooled_percent: u8,
+    /// The memory that may wait for one disk.
+    pub write_queue_size: u64,
+    /// Whether this edge keeps a segment for its region, by the segment's ID.
+    pub is_owned: Arc<dyn Fn(u64) -> bool + Send + Sync>,
+    pub runtime: Handle,
+}
+
 pub(super) struct DiskTier {
+    pub reads: DiskReads,
+    /// Counts the reads and writes that have waited for the disk and ended.
+    pub operation_count: AtomicU64,
+    takedowns: DiskTakedowns,
+    opened_at: Instant,
+    /// This disk's part of `METRICS.disk_used_bytes`.
+    reported_bytes: AtomicU64,
     shards: Box<[RwLock<Index>]>,
     storage: Storage,
     write_queue: Mutex<WriteQueue>,
     /// Of the segments of several chunks that were read last.
     trailers: quick_cache::sync::Cache<(Segment, Location), Arc<Trailer>>,
-    /// Whether this edge keeps a segment for its region, by the segment's ID.
-    is_owned: Box<dyn Fn(u64) -> bool + Send + Sync>,
+    settings: DiskSettings,
     /// Set once the packs that existed at the start have been listed.
     pack_scan: OnceLock<Mutex<PackScan>>,
     /// Set once the records with files of their own are indexed too.
     index_completion: OnceLock<()>,
     is_read_only: AtomicBool,
-    runtime: Handle,
 }
 
 impl DiskTier {
+    /// Waits for the disk. If `may_recreate`, a write creates the directory again after its deletion.
     pub fn open(
         directory: PathBuf,
-        config: &CacheConfig,
-        is_owned: impl Fn(u64) -> bool + Send + Sync + 'static,
+        size: ByteSize,
+        may_recreate: bool,
+        settings: DiskSettings,
     ) -> io::Result<Arc<Self>> {
         // An earlier release ignores the records that it does not know.
         check_format_version(&directory, "splitkey-edge-cache", 1)?;
-        let shard_count = (config.disk_size.0 / MIN_SHARD_SIZE).clamp(1, MAX_SHARD_COUNT);
-        let create_shard = |_| Index::new(config.disk_size.0 / shard_count, config.pooled_percent);
+        let shard_count = (size.0 / MIN_SHARD_SIZE).clamp(1, MAX_SHARD_COUNT);
+        let create_shard = |_| Index::new(size.0 / shard_count, settings.pooled_percent);
         let disk = Arc::new(Self {
+            reads: DiskReads::new(),
+            operation_count: 0.into(),
+            takedowns: DiskTakedowns::default(),
+            opened_at: Instant::now(),
+            reported_bytes: 0.into(),
             shards: (0..shard_count)
                 .map(create_shard)
                 .map(RwLock::new)
                 .collect(),
-            storage: Storage::new(directory),
-            write_queue: WriteQueue::new(config).into(),
+            storage: Storage::new(directory, may_recreate),
+            write_queue: WriteQueue::new(settings.write_queue_size).into(),
             trailers: quick_cache::sync::Cache::new(TRAILER_COUNT),
-            is_owned: Box::new(is_owned),
+            settings,
             pack_scan: OnceLock::new(),
             index_completion: OnceLock::new(),
             is_read_only: false.into(),
-            runtime: Handle::current(),
         });
         let scanned_disk = disk.clone();
         std::thread::Builder::new()
@@ -98,13 +126,14 @@ impl DiskTier {
         self.find_location(segment_id).is_some()
     }
 
-    /// Whether [`Self::read_chunk`] can succeed.
-    pub fn may_contain(&self, segment_id: u64) -> bool {
-        self.index_completion.get().is_none() || self.contains(segment_id)
+    /// Until then, [`Self::read_chunk`] can find a segment that [`Self::contains`] does not.
+    pub fn is_index_complete(&self) -> bool {
+        self.index_completion.get().is_some()
     }
 
-    pub fn record_hit(&self, segment_id: u64) {
-        self.get_shard(segment_id).read().record_hit(segment_id);
+    /// Returns whether this disk has the segment.
+    pub fn record_hit(&self, segment_id: u64) -> bool {
+        self.get_shard(segment_id).read().record_hit(segment_id)
     }
 
     /// Returns chunk `index` of `segment`. Unless `may_wait`, reads only the page cache, and does not
@@ -118,7 +147,7 @@ impl DiskTier {
         if may_wait {
             self.pack_scan.wait();
         }
-        let is_index_complete = self.index_completion.get().is_some();
+        let is_index_complete = self.is_index_complete();
         let location = self.find_location(segment_id).or_else(|| {
             (!is_index_complete).then(|| locate_unpacked_record(&segment, segment_id))
         })?;
@@ -139,6 +168,9 @@ impl DiskTier {
             read_flags: if may_wait { 0 } else { libc::RWF_NOWAIT },
         };
         let result = self.read_stored_chunk(&stored, location, index);
+        if may_wait {
+            self.operation_count.fetch_add(1, Relaxed);
+        }
         if let Err(error) = &result
             && may_wait
         {
@@ -153,48 +185,6 @@ impl DiskTier {
         result.ok()
     }
 
-    /// Waits for the disk.
-    pub fn remove_segment(&self, segment: &Segment) {
-        self.index_completion.wait();
-        let segment_id = segment.compute_id();
-        if let Some(location) = self.find_location(segment_id) {
-            self.discard_record(&location);
-        }
-        // A predecessor of release 0.2 may have written this file after the scan.
-        self.erase_records([&locate_unpacked_record(segment, segment_id)]);
-    }
-
-    /// Erases the records that release 0.2 has packed. Its two processes overwrote each other's records
-    /// in a restart in place, so any of them can hold taken-down content. Waits for the disk.
-    pub fn remove_unpadded_packs(&self) {
-        let pack_ids = self.storage.take_unpadded_pack_ids();
-        let is_in_packs =
-            |location: &Location| (location.get_pack_id()).is_some_and(|id| pack_ids.contains(&id));
-        for shard in self.shards.iter().filter(|_| !pack_ids.is_empty()) {
-            let locations = Vec::from_iter(shard.read().list_locations().filter(is_in_packs));
-            for location in &locations {
-                self.discard_record(location);
-            }
-        }
-    }
-
-    /// Closes the open packs, which may have been deleted, and repeats the erasures that have failed.
-    /// Waits for the disk.
-    pub fn release_space(&self) {
-        self.storage.close_files();
-        let record_count = self.storage.retry_erasures();
-        if record_count > 0 {
-            tracing::warn!(record_count, "cannot erase records from the cache");
-        }
-    }
-
-    /// Indexes the packs that an earlier scan could not read and, if `has_other_writer`, what that process
-    /// has written since. Returns whether there was anything. Waits for the disk.
-    pub fn index_foreign_records(&self, has_other_writer: bool) -> bool {
-        let mut scan = self.pack_scan.wait().lock();
-        (has_other_writer || scan.has_failed) && self.index_packs(&mut scan)
-    }
-
     pub fn stop_writing(&self) {
         self.is_read_only.store(true, Relaxed);
     }
@@ -206,6 +196,12 @@ impl DiskTier {
     pub fn get_used_bytes(&self) -> u64 {
         let shards = self.shards.iter();
         shards.map(|shard| shard.read().get_used_bytes()).sum()
+    }
+
+    fn report_used_bytes(&self) {
+        let used_bytes = self.get_used_bytes();
+        let previous = self.reported_bytes.swap(used_bytes, Relaxed);
+        (METRICS.disk_used_bytes).add(used_bytes as i64 - previous as i64);
     }
 
     fn read_stored_chunk(
@@ -239,7 +235,7 @@ impl DiskTier {
         for location in self.storage.list_unpacked_records() {
             self.insert_record(location, false);
         }
-        METRICS.disk_used_bytes.set(self.get_used_bytes() as i64);
+        self.report_used_bytes();
         let _ = self.index_completion.set(());
     }
 
@@ -269,6 +265,7 @@ impl DiskTier {
                 self.insert_record(location, false);
                 has_new_records = true;
             }
+            self.operation_count.fetch_add(1, Relaxed);
         }
         if let Some(error) = last_error.as_ref().filter(|_| !scan.has_failed) {
             tracing::warn!(%error, "cannot index all packs of the cache");
@@ -281,21 +278,26 @@ impl DiskTier {
     fn insert_record(&self, location: Location, is_only_copy: bool) {
         let mut shard = self.get_shard(location.segment_id).write();
         let replaced = shard.insert(location, is_only_copy);
-        let evicted = shard.evict_to(u64::MAX, &self.is_owned);
+        let evicted = shard.evict_to(u64::MAX, &*self.settings.is_owned);
         drop(shard);
         self.erase_records(replaced.iter().chain(&evicted));
     }
 
     /// Returns whether the record was in the index, and has been erased.
     fn discard_record(&self, location: &Location) -> bool {
+        self.unindex_record(location) && self.erase_records([location])
+    }
+
+    /// Returns whether the record was in the index.
+    fn unindex_record(&self, location: &Location) -> bool {
         let mut shard = self.get_shard(location.segment_id).write();
         if shard.find_location(location.segment_id) != Some(*location) {
             return false;
         }
         shard.remove(location.segment_id);
         drop(shard);
-        METRICS.disk_used_bytes.set(self.get_used_bytes() as i64);
-        self.erase_records([location])
+        self.report_used_bytes();
+        true
     }
 
     /// Returns false if the files belong to another process.
@@ -313,6 +315,12 @@ impl DiskTier {
 
     fn get_shard(&self, segment_id: u64) -> &RwLock<Index> {
         &self.shards[(segment_id >> 32) as u16 as usize % self.shards.len()]
+    }
+}
+
+impl Drop for DiskTier {
+    fn drop(&mut self) {
+        (METRICS.disk_used_bytes).sub(*self.reported_bytes.get_mut() as i64);
     }
 }
 

@@ -38,7 +38,7 @@ impl Trailer {
         trailer
     }
 
-    fn decode(segment: Segment, bytes: &[u8]) -> io::Result<Self> {
+    pub fn decode(segment: Segment, bytes: &[u8]) -> io::Result<Self> {
         let (checksums, encoded) = bytes.split_at(get_checksums_size(&segment));
         let proof = Proof::decode(segment.blob, &segment.range(), encoded);
         Ok(Self {

@@ -39,7 +39,7 @@ const SLOT_COUNT: u16 = 1024;
 const SLOT_SIZE: usize = 16;
 const TABLE_SIZE: u32 = SLOT_COUNT as u32 * SLOT_SIZE as u32;
 /// Records are padded to a multiple of this, so that erasing one frees all its blocks.
-const BLOCK_SIZE: usize = 4096;
+pub(super) const BLOCK_SIZE: usize = 4096;
 /// Starts the block of checksums, which has two bytes for each slot.
 const CHECKSUM_MARKER: [u8; 16] = *b"\0slot checksums\0";
 const FIRST_RECORD_OFFSET: u32 = TABLE_SIZE + BLOCK_SIZE as u32;
@@ -126,6 +126,8 @@ struct Packs {
     tails: Vec<Location>,
     /// The packs with unpadded records, which release 0.2 wrote.
     unpadded_ids: FxHashSet<PackId>,
+    /// The packs without checksums of their slots, which releases up to 0.3.0 wrote.
+    unchecked_ids: FxHashSet<PackId>,
     /// Each still has its reference to its pack.
     failed_erasures: Vec<Location>,
 }
@@ -133,6 +135,8 @@ struct Packs {
 /// Methods other than [`Self::open_file`] wait for the disk.
 pub(super) struct Storage {
     pub directory: PathBuf,
+    /// False where the directory's absence can mean that its disk is unmounted.
+    may_recreate: bool,
     packs: Mutex<Packs>,
     open_packs: quick_cache::sync::Cache<PackId, Arc<File>>,
     /// The file system has `RWF_NOWAIT`. On others, such as FUSE and NFS, even `open` and `close` can wait.
@@ -140,9 +144,10 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    pub fn new(directory: PathBuf) -> Self {
+    pub fn new(directory: PathBuf, may_recreate: bool) -> Self {
         Self {
             directory,
+            may_recreate,
             packs: Mutex::default(),
             open_packs: quick_cache::sync::Cache::new(OPEN_FILE_COUNT),
             supports_nowait: false.into(),
@@ -281,6 +286,17 @@ impl Storage {
         std::mem::take(&mut self.packs.lock().unpadded_ids)
     }
 
+    /// Returns the packs in which a damaged segment ID goes unnoticed.
+    pub fn list_unchecked_pack_ids(&self) -> FxHashSet<PackId> {
+        let Packs {
+            by_id,
+            unchecked_ids,
+            ..
+        } = &mut *self.packs.lock();
+        unchecked_ids.retain(|pack_id| by_id.contains_key(pack_id));
+        unchecked_ids.clone()
+    }
+
     /// Whether the slot of `location` in `file` no longer names it, because another process has erased it.
     pub fn is_record_erased(file: &File, location: &Location) -> bool {
         let mut slot = [0; SLOT_SIZE];
@@ -340,6 +356,9 @@ impl Storage {
         if (locations.iter()).any(|location| !location.length.is_multiple_of(BLOCK_SIZE as u32)) {
             self.packs.lock().unpadded_ids.insert(pack_id);
         }
+        if table_size == TABLE_SIZE {
+            self.packs.lock().unchecked_ids.insert(pack_id);
+        }
         locations.retain(is_new);
         if !locations.is_empty() {
             self.add_references(pack_id, locations.len());
@@ -369,7 +388,11 @@ impl Storage {
                 Err(_) => self.release_pack(tail.pack_id),
             }
         }
-        fs::create_dir_all(self.directory.join("packs"))?;
+        let mut builder = fs::DirBuilder::new();
+        match (builder.recursive(self.may_recreate)).create(self.directory.join("packs")) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            result => result?,
+        }
         let mut packs = self.packs.lock();
         let (file, pack_id) = loop {
             packs.next_id = packs.next_id.wrapping_add(1);

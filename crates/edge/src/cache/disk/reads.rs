@@ -13,7 +13,7 @@ const MAX_READ_COUNT: usize = 32;
 /// With the fill that follows, it stays below pacman's timeout of 10 s.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) struct DiskReads {
+pub(in crate::cache) struct DiskReads {
     permits: Arc<Semaphore>,
     /// When a read last got its permit.
     progressed_at: Mutex<Instant>,
@@ -27,25 +27,28 @@ impl DiskReads {
         }
     }
 
-    /// Returns false if `read` has run for [`READ_TIMEOUT`], or cannot start because all others have.
+    /// Returns `None` if `read` has run for [`READ_TIMEOUT`], or cannot start because all others have.
     /// A queue that advances is no failure.
-    pub async fn run_read(&self, read: impl FnOnce() + Send + 'static) -> bool {
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
         let get_deadline = || *self.progressed_at.lock() + READ_TIMEOUT;
         let acquisition = self.permits.clone().acquire_owned();
         let mut acquisition = std::pin::pin!(tokio::task::unconstrained(acquisition));
         let permit = loop {
             match timeout_at(get_deadline(), &mut acquisition).await {
                 Ok(permit) => break permit,
-                Err(_) if get_deadline() <= Instant::now() => return false,
+                Err(_) if get_deadline() <= Instant::now() => return None,
                 Err(_) => {}
             }
         };
         *self.progressed_at.lock() = Instant::now();
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            read();
+            read()
         });
-        matches!(timeout(READ_TIMEOUT, task).await, Ok(Ok(())))
+        timeout(READ_TIMEOUT, task).await.ok()?.ok()
     }
 }
 
@@ -62,7 +65,7 @@ mod tests {
         assert!(
             !join_all((0..12 * MAX_READ_COUNT).map(read_slowly))
                 .await
-                .contains(&false)
+                .contains(&None)
         );
 
         let disk = Arc::new(tokio::sync::RwLock::new(()));
@@ -71,7 +74,7 @@ mod tests {
             let disk = disk.clone();
             reads.run_read(move || drop(disk.blocking_read()))
         };
-        assert!(!join_all((0..100).map(read_disk)).await.contains(&true));
+        assert!(!join_all((0..100).map(read_disk)).await.contains(&Some(())));
         assert_eq!(Arc::strong_count(&disk), 1 + MAX_READ_COUNT);
         drop(guard);
     }
