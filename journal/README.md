@@ -83,6 +83,7 @@ seen once) and T (faults of the tests).
 
 ## Fleet and operations
 
+- [Rolling upgrades start from 0.4.0](supported-releases.md)
 - [Transport between nodes](node-transport.md)
 - [Identity comes from enrolment](identity.md)
 - [Enrolling, renewing and revoking nodes](credential-lifecycle.md)

@@ -19,3 +19,5 @@ names removed origins, so it would refuse safe restarts.
 
 **Test:** `scripts/test-regressions H8`. The script of the unwritable voter passed in most runs without the fix, so it now
 requires the refusal.
+
+Closed: origins before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.

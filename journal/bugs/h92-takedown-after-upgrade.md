@@ -12,3 +12,5 @@
   could keep the content, which is X16. The attempt was undone.
 - **Cost:** The content stays on that origin until the replaced process exits, as after any other restart.
 - **Test:** `scripts/test-regressions H92`, which fails without the fix.
+
+Closed: edges before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.

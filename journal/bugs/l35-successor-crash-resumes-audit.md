@@ -9,3 +9,5 @@
 - **What remains:** SIGTERM ends the child, because a service manager must be able to stop it. After a crash, the old process exits on the same signal.
 - **Cost:** one idle process while an origin of an earlier release finishes its responses.
 - **Test:** `L35`.
+
+`splitkey hold-lock` is gone, because processes before 0.4.0 [are refused](../supported-releases.md).

@@ -17,3 +17,5 @@
 - **Cost:** catalog format 6. One more read barrier for each publish, each uploaded pack and each batch of 4,096 files of which the origin has any.
   Two log entries for each pack with lost files. A rerun sends a failed pack of lost files again.
 - **Test:** `L38`.
+
+Closed: origins before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.

@@ -14,3 +14,5 @@
   decides whether it exceeds `max_staged_paths`, the origins diverge. A draft in a snapshot from before this fix is still rebuilt on the snapshot's tree.
 - **Tests:** `L64` and `random_snapshots_change_no_outcome_and_no_state` (1,200 seeds, formats 1 to 6), which fail without the fix.
   `snapshot_in_third_format_keeps_staged_path_count` is the expected failure for the first limit.
+
+Closed: origins before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.

@@ -7,3 +7,5 @@
 - **Limits:** a leader of release 0.3.0 still expires that publish.
 - **Cost:** at most one more generation for each archive, until every origin is upgraded.
 - **Tests:** `L67`, which fails without the fix, and a row of `each_archive_keeps_its_own_history`.
+
+Closed: origins before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.

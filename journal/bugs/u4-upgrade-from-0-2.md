@@ -1,4 +1,4 @@
-# U4: administrative commands are unordered while an origin runs 0.2.0 (open)
+# U4: administrative commands are unordered while an origin runs 0.2.0
 
 Found by the models that added the ordering, as a limit. A `settings` request that is delayed on the network undoes a
 later one.
@@ -22,3 +22,5 @@ lacks. It now asks such an origin about each part's blobs with `FindMissing`, wh
 ## Test
 
 `scripts/test-regressions U4`, with the first part as an expected failure.
+
+Closed: origins before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.

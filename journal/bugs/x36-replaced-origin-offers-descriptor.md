@@ -11,3 +11,5 @@
 - **What remains:** A crash of that successor loses those ends. An edge of 0.3.0 announces an end to only one origin.
 - **Cost:** About 40 bytes a second over loopback for each descriptor of a replaced process.
 - **Test:** `scripts/test-regressions X36`, whose passing cases fail without their fix.
+
+Closed: processes before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.

@@ -8,3 +8,5 @@
   restart in place would release it.
 - **Cost:** one hidden socket file beside the configuration for each concurrent holder.
 - **Test:** `X39`, and `--second-crash` in `L35`.
+
+`splitkey hold-lock` is gone, because processes before 0.4.0 [are refused](../supported-releases.md).
