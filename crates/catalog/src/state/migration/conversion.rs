@@ -86,6 +86,9 @@ impl FrozenState {
     }
 
     pub(super) fn clone_base_trees(&self) -> BTreeMap<PublicationId, Tree> {
-        (self.iter_base_trees().map(|(id, tree)| (id, tree.clone()))).collect()
+        (self
+            .iter_stored_base_trees()
+            .map(|(id, tree)| (id, tree.clone())))
+        .collect()
     }
 }

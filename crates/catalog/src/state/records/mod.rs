@@ -30,7 +30,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, CatalogState, Command, HistoryUsage, OrderedCommand, Outcome, ReadGroupCommand,
-    ReadGroups, Rejection, SettingsUpdate,
+    ReadGroups, SettingsUpdate,
 };
 
 /// Each field must be cheap to clone.
@@ -139,9 +139,9 @@ impl CatalogState {
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),
-            ExtensionCommand::SetSiteSettings { .. } => Err(Rejection::Refused(
-                "the catalog format was raised meanwhile; repeat the command".into(),
-            )),
+            ExtensionCommand::SetSiteSettings { text, roots } => {
+                self.set_site_settings(text, roots)
+            }
         }
     }
 }

@@ -155,6 +155,20 @@ impl CatalogState {
         (self.records.settings.removed_rules.get(path)?.get(rule)).copied()
     }
 
+    /// Records no dates, so that every URL counts as having had other content.
+    pub(super) fn set_site_settings(
+        &mut self,
+        text: Arc<str>,
+        roots: BTreeMap<String, String>,
+    ) -> Outcome {
+        let root_history = Arc::make_mut(&mut self.records.settings.root_history);
+        for (host, root) in roots {
+            root_history.entry(host).or_default().insert(root);
+        }
+        self.records.settings.text = text;
+        Ok(self.generation)
+    }
+
     pub(super) fn update_site_settings(&mut self, update: SettingsUpdate) -> Outcome {
         if update.text == self.records.settings.text && self.get_settings_date() > 0 {
             return Ok(self.generation);

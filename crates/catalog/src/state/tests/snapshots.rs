@@ -201,6 +201,15 @@ fn random_snapshots_change_no_outcome_and_no_state() {
                 replica = replica.reload_snapshot();
             }
             let command = generate_command(&mut random, &state, FormatVersion::LATEST);
+            // The commit of a draft of format 1 discards the settings' date, as in release 0.3.0.
+            if format == FormatVersion::FIRST
+                && matches!(
+                    command,
+                    Command::Extension(ExtensionCommand::UpdateSiteSettings(_))
+                )
+            {
+                continue;
+            }
             let [expected, actual] =
                 [&mut state, &mut replica].map(|state| state.apply(command.clone()));
             // Formats 2 and 3 keep the defect of `snapshot_in_third_format_keeps_staged_path_count`.

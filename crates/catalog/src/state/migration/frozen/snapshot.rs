@@ -135,6 +135,16 @@ impl<W: Write> BatchWriter<W> {
 }
 
 impl FrozenState {
+    /// Iterates over the base trees that a snapshot has. The other drafts start from the current tree.
+    pub fn iter_stored_base_trees(&self) -> impl Iterator<Item = (PublicationId, &Tree)> {
+        let base_trees = self.iter_base_trees().filter(|_| self.has_fourth_format());
+        base_trees.filter(|(_, tree)| {
+            let mut stop = |_: &[u8], _: Option<&Node>, _: Option<&Node>| ControlFlow::Break(());
+            ((tree.0).visit_differences(&self.site.tree.0, &mut Vec::new(), &[], &mut stop))
+                .is_break()
+        })
+    }
+
     pub fn write_snapshot(&self, mut output: impl Write) -> io::Result<()> {
         output.write_all(&self.format_version.0.to_le_bytes())?;
         let mut writer = BatchWriter::new(output);
@@ -153,15 +163,7 @@ impl FrozenState {
                 modified: retained.tree.0.modified,
             })?;
         }
-        let base_trees = self.iter_base_trees().filter(|_| self.has_fourth_format());
-        let mut base_trees = Vec::from_iter(base_trees.filter(|(_, tree)| {
-            (tree
-                .0
-                .visit_differences(&self.site.tree.0, &mut Vec::new(), &[], &mut |_, _, _| {
-                    ControlFlow::Break(())
-                }))
-            .is_break()
-        }));
+        let mut base_trees = Vec::from_iter(self.iter_stored_base_trees());
         // Newest first, so that each commit's changes are written once.
         base_trees.sort_by_key(|(_, tree)| Reverse(tree.0.modified));
         for (id, tree) in base_trees {
