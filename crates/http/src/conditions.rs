@@ -4,7 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use httpdate::HttpDate;
 
-use super::request::{Request, split_list};
+use super::{
+    Capabilities,
+    request::{Request, split_list},
+};
 
 /// The last second that an HTTP date can express.
 const MAX_DATE_SECONDS: u64 = 253_402_300_799;
@@ -20,10 +23,10 @@ pub(super) struct Validators<'a> {
     pub last_modified: HttpDate,
     /// No other content has been served at the URL with this date. Otherwise no date matches.
     pub is_date_unique: bool,
-    /// The client may hold only a prefix, received during the second of `last_modified`.
-    pub may_match_partial_copy: bool,
-    /// The request's tag is curl's own, and its range starts at the end of the content.
-    pub is_curl_copy_complete: bool,
+    /// `If-Modified-Since` must not give 304, because the client needs the response to compare its copy.
+    pub ignores_copy_date: bool,
+    /// The request's conditions are its client's own, and its range starts at the end of the content.
+    pub is_copy_complete: bool,
     /// The client would discard a response with `last_modified`, although its copy may be an earlier version.
     pub omits_date: bool,
 }
@@ -64,9 +67,7 @@ impl Validators<'_> {
 
     pub fn is_not_modified(&self, request: &Request) -> bool {
         if request.if_none_match.is_empty() {
-            // wget sends a partial file's own modification time. After a 200 it compares the size.
-            let may_be_partial = self.may_match_partial_copy && request.is_from_wget;
-            self.matches_copy_date(request) && !may_be_partial
+            self.matches_copy_date(request) && !self.ignores_copy_date
         } else {
             iterate_etags(&request.if_none_match).any(|etag| {
                 etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag))
@@ -74,16 +75,27 @@ impl Validators<'_> {
         }
     }
 
+    /// Whether the client would discard a response with `last_modified`, although its copy may be
+    /// incomplete or of another version.
+    pub fn is_date_discarded(&self, request: &Request, client: Capabilities) -> bool {
+        if request.if_none_match.is_empty() {
+            client.contains(Capabilities::DISCARDS_OLDER_RESPONSE)
+                && (request.if_modified_since.and_then(parse_date))
+                    .is_some_and(|date| date > self.last_modified)
+        } else {
+            self.has_outdated_tag(request, client)
+        }
+    }
+
     /// Whether the client's tag is of another version, although its copy is not older than this one.
     /// squid sends its client's tag with the date of its own entry, which can be equal but not later.
     /// An empty tag may belong to a current copy, which needs the date before a cache answers for it.
-    pub fn has_outdated_tag(&self, request: &Request) -> bool {
-        !request.if_none_match.is_empty()
-            && (request.may_be_direct_curl || !request.has_empty_tag())
+    fn has_outdated_tag(&self, request: &Request, client: Capabilities) -> bool {
+        let has_own_conditions = client.contains(Capabilities::SENDS_OWN_CONDITIONS);
+        (has_own_conditions || !request.has_empty_tag())
             && !self.is_not_modified(request)
             && (request.if_modified_since.and_then(parse_date)).is_some_and(|date| {
-                date > self.last_modified
-                    || (date == self.last_modified && request.may_be_direct_curl)
+                date > self.last_modified || (date == self.last_modified && has_own_conditions)
             })
     }
 

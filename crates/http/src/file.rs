@@ -8,6 +8,9 @@ use splitkey_store::BlobRef;
 
 use super::{Body, HttpConfig, Response};
 
+/// Stands for the type of a non-empty file that only the origin's store can read. No media type is empty.
+pub(super) const MANIFEST_TYPE_PLACEHOLDER: &str = "";
+
 pub(super) fn get_content_type<'a>(path: &[u8], config: &'a HttpConfig) -> Cow<'a, str> {
     let separator_index = path.iter().rposition(|byte| matches!(byte, b'.' | b'/'));
     let extension = match &path[separator_index.unwrap_or(0)..] {
@@ -52,7 +55,10 @@ pub(super) fn create_blob_response(
         Body::Blob(blob, vec![to_part(&range)])
     };
     let mut response = Response::new(status, body);
-    response.add_field("Content-Type", &[content_type.as_bytes()]);
+    match content_type {
+        MANIFEST_TYPE_PLACEHOLDER => response.needs_manifest_type = true,
+        _ => response.add_field("Content-Type", &[content_type.as_bytes()]),
+    }
     response
 }
 

@@ -3,10 +3,11 @@
 #![forbid(unsafe_code)]
 
 mod accept;
+mod chunks;
 mod conditions;
 mod file;
-mod framing;
 mod listing;
+mod oci;
 mod range;
 mod redirect_index;
 mod request;
@@ -23,10 +24,13 @@ mod url_history;
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
+pub use splitkey_http_clients::Capabilities;
+use splitkey_http_clients::RANGE_VERIFYING_AGENTS;
 
 pub use self::{
     conditions::to_http_date,
     listing::ListingBody,
+    oci::detect_manifest_type,
     request::{MAX_HEAD_LENGTH, Request, RequestError},
     response::{Body, Response},
     resume_guard::GuardExemption,
@@ -58,29 +62,9 @@ pub struct HttpConfig {
 
 impl Default for HttpConfig {
     fn default() -> Self {
-        // journal/resume-guard.md has the evidence for each.
-        let agents = [
-            "zsync",
-            "dnf",
-            "libdnf",
-            "librepo",
-            "ZYpp",
-            "pacman",
-            "Pamac",
-            "PackageKit",
-            "rpm-ostree",
-            "libostree",
-            "bundler/",
-            "conda/",
-            "libtorrent/",
-            "qBittorrent/",
-            "Deluge/",
-            "Transmission/",
-            "KTorrent/",
-        ];
         Self {
             listings: true,
-            resume_guard_exempt_agents: agents.map(String::from).into(),
+            resume_guard_exempt_agents: RANGE_VERIFYING_AGENTS.map(String::from).into(),
             content_types: BTreeMap::new(),
             request_timeout: Duration::from_secs(10),
             idle_timeout: Duration::from_secs(75),

@@ -40,3 +40,9 @@ pub(super) fn parse_ranges(field: &[u8], size: u64) -> Option<Vec<Range<u64>>> {
     }
     Some(ranges)
 }
+
+/// Whether every range of the valid `field` is `0-N` or `-N`.
+pub(super) fn has_only_end_ranges(field: &[u8]) -> bool {
+    split_list(field.get("bytes=".len()..).unwrap_or_default())
+        .all(|specifier| matches!(specifier, [b'-', ..] | [b'0', b'-', _, ..]))
+}

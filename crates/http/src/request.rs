@@ -3,12 +3,9 @@
 use std::{borrow::Cow, mem::MaybeUninit};
 
 use http::StatusCode;
-use splitkey_link::digest::{WGET_HEADER, is_wget_revalidation};
+use splitkey_http_clients::{Capabilities, EMPTY_ETAG, has_agent_prefix, recognize_client};
 
-use super::{
-    framing::{Framing, has_intermediary_field, select_framing},
-    target::{parse_host, split_authority},
-};
+use super::target::{parse_host, split_authority};
 
 /// Longest request line and header section: a 4,096-byte path in percent escapes and 512 ranges fit.
 pub const MAX_HEAD_LENGTH: usize = 32 * 1024;
@@ -59,30 +56,17 @@ pub struct Request<'a> {
     pub referer: Option<&'a [u8]>,
     /// The `splitkey-probe` field, with which a DNS server identifies itself.
     pub probe_token: Option<&'a [u8]>,
+    /// As recognized from the head, before any override by the settings.
+    pub capabilities: Capabilities,
     /// Bytes of input that the head occupies.
     pub length: usize,
     /// In lowercase and without a port. It is empty if an HTTP/1.0 request names none.
     pub(super) host: Cow<'a, str>,
     /// `host` as the client wrote it, with any port.
     pub(super) authority: &'a [u8],
-    /// Whether the request has a field that only an intermediary adds.
-    pub(super) is_proxied: bool,
-    /// Whether curl may have sent the request itself, which puts `Host` first, or through
-    /// `splitkey proxy`, which removes `Connection`. squid does neither.
-    pub(super) may_be_direct_curl: bool,
-    /// Whether the request has `Sec-Fetch-Mode`.
-    pub(super) is_from_browser: bool,
-    /// Whether wget may have sent the request itself. A proxy names itself, or moves or removes `Connection`.
-    pub(super) may_be_direct_wget: bool,
-    /// Whether the request has wget's `User-Agent`, its other default fields, or their order.
-    pub(super) is_from_wget: bool,
-    pub(super) framing: Framing,
     pub(super) field_count: usize,
-    /// Set by [`super::GuardExemption`].
-    pub(super) inherits_exemption: bool,
     pub(super) want_digest: Option<&'a [u8]>,
     pub(super) accept: Option<&'a [u8]>,
-    pub(super) accept_encoding: Option<&'a [u8]>,
     pub(super) range: Option<&'a [u8]>,
     pub(super) if_range: Option<&'a [u8]>,
     pub(super) if_match: Vec<&'a [u8]>,
@@ -93,9 +77,8 @@ pub struct Request<'a> {
 
 impl<'a> Request<'a> {
     /// Whether the client sends a request again if a reused connection closes without a response.
-    /// Python's libraries do not, nor does wget with `--tries=1`.
     pub fn repeats_after_close(&self) -> bool {
-        !(self.is_from_wget || self.framing == Framing::Chunked || self.has_user_agent("python-"))
+        !self.capabilities.contains(Capabilities::FAILS_AFTER_CLOSE)
     }
 
     /// Parses the first request of `input`. Returns `None` if it is incomplete.
@@ -142,10 +125,9 @@ impl<'a> Request<'a> {
             keep_alive: !is_http_1_0,
             length,
             field_count: head.headers.len(),
-            is_proxied: has_intermediary_field(head.headers),
+            capabilities: recognize_client(head.headers, is_http_1_0),
             ..Self::default()
         };
-        request.may_be_direct_curl = !request.is_proxied;
         let (mut host, mut content_length) = (None, None);
         let (mut has_close_option, mut has_body) = (false, false);
         for header in head.headers.iter() {
@@ -168,14 +150,10 @@ impl<'a> Request<'a> {
                 b"user-agent" => request.user_agent = Some(value),
                 b"want-digest" if !value.is_empty() => request.want_digest = Some(value),
                 b"accept" => request.accept = Some(value),
-                b"accept-encoding" => request.accept_encoding = Some(value),
                 b"referer" => request.referer = Some(value),
-                b"sec-fetch-mode" => request.is_from_browser = true,
                 b"splitkey-probe" => request.probe_token = Some(value),
-                name if name == WGET_HEADER.as_bytes() => request.is_from_wget = true,
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {
-                    request.may_be_direct_curl &= head.headers[0].name.eq_ignore_ascii_case("Host");
                     for option in split_list(value) {
                         has_close_option |= option.eq_ignore_ascii_case(b"close");
                         request.keep_alive |= option.eq_ignore_ascii_case(b"keep-alive");
@@ -184,9 +162,6 @@ impl<'a> Request<'a> {
                 _ => {}
             }
         }
-        request.is_from_wget |= request.has_user_agent("Wget/")
-            || has_wget_fields(head.headers)
-            || is_wget_revalidation(head.headers.iter().map(|header| header.name));
         if host.is_none() && !is_http_1_0 {
             return Err(RequestError::bad_request("The Host field is missing."));
         }
@@ -209,45 +184,19 @@ impl<'a> Request<'a> {
         }
         // A body is never read, so that it cannot be mistaken for the next request.
         request.keep_alive &= !has_close_option && !has_body;
-        if !is_http_1_0 {
-            let user_agent = request.user_agent.unwrap_or_default();
-            let mut names = (head.headers.iter().map(|header| header.name))
-                .filter(|name| {
-                    !["Host", "Authorization"]
-                        .iter()
-                        .any(|other| name.eq_ignore_ascii_case(other))
-                })
-                .skip_while(|name| !name.eq_ignore_ascii_case("Accept"));
-            let take_name = |expected| {
-                names
-                    .next()
-                    .is_some_and(|name| name.eq_ignore_ascii_case(expected))
-            };
-            request.may_be_direct_wget = !request.is_proxied
-                && ["Accept", "Accept-Encoding", "Connection"]
-                    .into_iter()
-                    .all(take_name);
-            request.framing = select_framing(head.headers, user_agent, request.is_proxied);
-            // wget leaves the last chunk of a body with `Content-Range` unread, and would take it for the next response.
-            request.keep_alive &= !(request.is_from_wget && request.framing == Framing::Chunked);
-        }
+        // An unread last chunk would be taken for the next response.
+        request.keep_alive &= !(request.capabilities)
+            .contains(Capabilities::LEAVES_LAST_CHUNK | Capabilities::NEEDS_CHUNKED_BODY);
         Ok(request)
     }
 
-    /// Whether this is `curl --etag-compare` without a saved tag.
     pub(super) fn has_empty_tag(&self) -> bool {
-        self.if_none_match == [b"\"\""]
+        self.if_none_match == [EMPTY_ETAG]
     }
 
-    /// curl saves a tag as soon as it arrives, also from a trailer, which a proxy may drop.
-    pub(super) fn needs_etag_trailer(&self) -> bool {
-        self.has_empty_tag() && !self.is_http_1_0 && !self.is_proxied
-    }
-
-    /// Whether `User-Agent` starts with `prefix`, in any case.
+    /// Whether `User-Agent` starts with `prefix`, in any case. Only for prefixes that an operator configures.
     pub(super) fn has_user_agent(&self, prefix: &str) -> bool {
-        (self.user_agent.unwrap_or_default().get(..prefix.len()))
-            .is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()))
+        has_agent_prefix(self.user_agent.unwrap_or_default(), prefix)
     }
 
     pub fn get_host(&self) -> &str {
@@ -261,20 +210,6 @@ impl<'a> Request<'a> {
             "HTTP/1.1"
         }
     }
-}
-
-/// Other clients with these fields write these values of `Connection` in lower case.
-fn has_wget_fields(headers: &[httparse::Header]) -> bool {
-    let has_field = |name: &str, value: &[u8]| {
-        (headers.iter()).any(|header| header.name == name && header.value == value)
-    };
-    let find_index = |name: &str| headers.iter().position(|header| header.name == name);
-    // OkHttp has the same values in the other order.
-    let has_compression = has_field("Accept-Encoding", b"gzip")
-        && has_field("Accept", b"*/*")
-        && find_index("Accept-Encoding") < find_index("Connection");
-    (has_field("Accept-Encoding", b"identity") || has_compression)
-        && (has_field("Connection", b"Keep-Alive") || has_field("Connection", b"Close"))
 }
 
 fn has_later_major_version(input: &[u8]) -> bool {

@@ -7,8 +7,8 @@ use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
 
 use super::{
-    ListingBody, Request, Settings,
-    framing::{Framing, encode_chunks, format_chunked_body_end},
+    Capabilities, ListingBody, Request, Settings,
+    chunks::{encode_chunks, format_chunked_body_end},
     resume_guard::Hazard,
 };
 
@@ -48,12 +48,19 @@ pub struct Response {
     pub body: Body,
     /// The response must not start without a `Digest` field, and the catalog lacks the blob's SHA-256.
     pub needs_digest: bool,
+    /// The response must not start without the `Content-Type` of [`super::detect_manifest_type`].
+    pub needs_manifest_type: bool,
+    /// The normalized path below the host's root. It is empty if the request named none.
+    pub catalog_path: Vec<u8>,
+    /// The client's capabilities, with the overrides of the settings.
+    pub(super) client: Capabilities,
     pub(super) cache_control: Cow<'static, str>,
     /// No shared cache may store the response, whatever `cache_control` allows.
     pub(super) is_private: bool,
     /// The settings of the state that selected it. The worker's may change before it starts.
     pub(super) settings: Option<Arc<Settings>>,
-    /// The length that a listing must have for the client's copy to be complete.
+    /// The length that a listing must have for the client's copy to be complete. A 304 has the
+    /// listing as its body until that is checked.
     pub(super) required_length: Option<u64>,
     /// Field lines that follow a blob or a listing. With any other body, they are part of the head.
     pub(super) trailer: String,
@@ -71,6 +78,9 @@ impl Response {
             status,
             body,
             needs_digest: false,
+            needs_manifest_type: false,
+            catalog_path: Vec::new(),
+            client: Capabilities::empty(),
             cache_control: REVALIDATE_CACHE_CONTROL.into(),
             is_private: false,
             settings: None,
@@ -96,15 +106,17 @@ impl Response {
     }
 
     /// Applies the part of the resume guard that needs a listing's length. The caller must have measured it.
-    pub fn check_listing_length(&mut self, request: &Request) {
-        if self
-            .required_length
-            .is_some_and(|length| length != self.body.get_length())
-        {
-            *self = Self {
-                settings: self.settings.take(),
-                ..Hazard::EarlierVersion.create_response(request)
-            };
+    pub fn check_listing_length(&mut self) {
+        match self.required_length.take() {
+            Some(length) if length != self.body.get_length() => {
+                *self = Self {
+                    settings: self.settings.take(),
+                    catalog_path: std::mem::take(&mut self.catalog_path),
+                    ..Hazard::EarlierVersion.create_response(self.client)
+                };
+            }
+            Some(_) if self.status == StatusCode::NOT_MODIFIED => self.body = Body::None,
+            _ => {}
         }
     }
 
@@ -127,6 +139,16 @@ impl Response {
         write!(self.head, "{name}: {value}\r\n").expect("writing to a Vec cannot fail");
     }
 
+    /// Without chunks, the trailer is not sent.
+    fn needs_chunks(&self, request: &Request) -> bool {
+        let needs_trailer =
+            !self.trailer.is_empty() && !self.client.contains(Capabilities::LOSES_TRAILERS);
+        // The settings can ask for chunks where they would corrupt the connection.
+        let is_valid = !(request.is_http_1_0
+            || (request.keep_alive && self.client.contains(Capabilities::LEAVES_LAST_CHUNK)));
+        is_valid && (needs_trailer || self.client.contains(Capabilities::NEEDS_CHUNKED_BODY))
+    }
+
     /// Returns the head and the body to send. A text body is appended to the head.
     pub(super) fn finish(mut self, request: &Request, date: &str) -> (Vec<u8>, Body) {
         // A caller that must not block measures a listing beforehand, a slice at a time.
@@ -135,31 +157,27 @@ impl Response {
         {
             listing.measure_slice();
         }
+        self.check_listing_length();
         let mut cache_control = std::mem::take(&mut self.cache_control);
         if self.is_private {
             cache_control.to_mut().push_str(", private");
         }
         self.add_field("Cache-Control", &[cache_control.as_bytes()]);
         self.add_field("Date", &[date.as_bytes()]);
-        let has_body = request.method != "HEAD";
-        if !(has_body && matches!(self.body, Body::Blob(..) | Body::Listing(_))) {
+        // A text body shares a TLS record with the head, so it cannot be truncated.
+        let can_be_truncated =
+            request.method != "HEAD" && matches!(self.body, Body::Blob(..) | Body::Listing(_));
+        if !can_be_truncated {
             self.move_trailer_to_head();
         }
-        // A text body shares a TLS record with the head, so it cannot be truncated.
-        let framing = match self.body {
-            _ if !self.trailer.is_empty() => Framing::Chunked,
-            Body::Blob(..) | Body::Listing(_) if has_body => request.framing,
-            _ => Framing::Length,
-        };
-        if framing == Framing::Chunked {
+        let is_chunked = can_be_truncated && self.needs_chunks(request);
+        if is_chunked {
             self.add_field("Transfer-Encoding", &[b"chunked"]);
-            // wget can send the same request as urllib, and accepts an incomplete chunk unless it knows
-            // the length. Another client that asked for a range could take this field for its answer.
-            // wget then leaves the last chunk unread, so the connection must close, and no cache may get the field.
+            // wget can send the same request as urllib. It leaves the last chunk unread after this field,
+            // so the connection must close.
             if self.status == StatusCode::OK
-                && request.may_be_direct_wget
+                && self.client.contains(Capabilities::NEEDS_CONTENT_RANGE)
                 && !request.keep_alive
-                && (request.range.is_none() || request.is_from_wget)
             {
                 let length = self.body.get_length();
                 self.add_formatted_field(
@@ -167,7 +185,10 @@ impl Response {
                     format_args!("bytes 0-{}/{length}", length - 1),
                 );
             }
-        } else if !matches!(self.body, Body::None) {
+        }
+        if !matches!(self.body, Body::None)
+            && (!is_chunked || (self.client).contains(Capabilities::ACCEPTS_BOTH_LENGTH_FIELDS))
+        {
             let length = self.body.get_length();
             self.add_field(
                 "Content-Length",
@@ -186,10 +207,10 @@ impl Response {
                 self.head.extend(text);
                 Body::None
             }
-            Body::Blob(blob, parts) if framing == Framing::Chunked => {
+            Body::Blob(blob, parts) if is_chunked => {
                 Body::Blob(blob, encode_chunks(parts, &self.trailer, &mut self.head))
             }
-            Body::Listing(mut listing) if framing == Framing::Chunked => {
+            Body::Listing(mut listing) if is_chunked => {
                 self.head
                     .extend(format!("{:x}\r\n", listing.get_length()).as_bytes());
                 listing.suffix = format_chunked_body_end(&self.trailer);

@@ -7,8 +7,12 @@ use http::{HeaderValue, StatusCode};
 use splitkey_catalog::{FreshState, state::CatalogState};
 
 use super::{
-    Body, HttpConfig, Request, Response, Settings, redirect_index::RedirectIndex,
-    selection::Selection, target::Target,
+    Body, Capabilities, HttpConfig, Request, Response, Settings,
+    redirect_index::RedirectIndex,
+    resume_guard::has_exempt_agent,
+    selection::Selection,
+    settings::Rules,
+    target::{Target, join_path},
 };
 
 /// The HTTP behaviour of the site. Each worker has its own.
@@ -120,17 +124,35 @@ impl Site {
             Ok(target) => target,
             Err(message) => return Response::with_message(StatusCode::BAD_REQUEST, message),
         };
+        let rules = settings.find_rules(&request.host, &target.path);
         let selection = Selection {
             config: &self.config,
             settings,
             unix_time: self.unix_time,
             redirects: &self.redirects,
             request,
+            client: self.resolve_capabilities(request, &rules),
             host: &request.host,
             state,
-            rules: settings.find_rules(&request.host, &target.path),
+            rules,
             target,
         };
-        selection.create_response()
+        let mut response = selection.create_response();
+        response.client = selection.client;
+        response.catalog_path = match settings.get_root(&request.host) {
+            "" => selection.target.path,
+            root => join_path(root, &selection.target.path).into_owned(),
+        };
+        response
+    }
+
+    /// The settings override the node's configuration, which extends what was recognized.
+    fn resolve_capabilities(&self, request: &Request, rules: &Rules) -> Capabilities {
+        let mut client = request.capabilities;
+        if has_exempt_agent(request, &self.config) {
+            client |= Capabilities::VERIFIES_RANGES;
+        }
+        (rules.client_overrides.iter().copied().flatten())
+            .fold(client, |client, table| table.apply(request, client))
     }
 }

@@ -170,12 +170,15 @@ impl UrlHistory {
         redirects
     }
 
-    /// If the URL with `url_path` may have served a file without a redirect, returns the date of the
+    /// If the URL with `url_path` may have served content without a redirect, returns the date of the
     /// latest change of its rules.
-    pub fn find_file_change_date(&self, state: &CatalogState, url_path: &[u8]) -> Option<u64> {
+    pub fn find_content_change_date(&self, state: &CatalogState, url_path: &[u8]) -> Option<u64> {
         let root_paths = self.catalog_paths[..self.root_path_count].iter();
         (root_paths.map(Vec::as_slice).chain([url_path]))
-            .any(|path| !path.ends_with(b"/") && state.has_held_file(path))
+            .any(|path| match url_path.ends_with(b"/") {
+                true => state.has_held_content(path),
+                false => !path.ends_with(b"/") && state.has_held_file(path),
+            })
             .then_some(self.changed_at)
     }
 

@@ -20,43 +20,10 @@ pub const MANIFEST_ALPN: &str = "splitkey-manifest/1";
 pub const BLOB_ALPN: &str = "splitkey-blob/1";
 /// Name of the response header whose value `manifest` marks the body as a JSON [`Manifest`].
 pub const BODY_HEADER: &str = "splitkey-body";
-/// Name of the request header with which a proxy reports [`is_wget_revalidation`] for its client.
-pub const WGET_HEADER: &str = "splitkey-wget";
 /// A read must start within this time of its manifest, and may then take any time.
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
-/// Fields that only an intermediary adds.
-pub const INTERMEDIARY_FIELDS: [&str; 8] = [
-    "Via",
-    "Forwarded",
-    "X-Forwarded-For",
-    "X-Forwarded-Host",
-    "X-Forwarded-Proto",
-    "X-Real-IP",
-    "CDN-Loop",
-    "Surrogate-Capability",
-];
-
 const TOKEN_CONTEXT: &[u8] = b"splitkey read token 1\0";
-
-/// Recognizes the check of a copy by `wget -N`, whose options replace the values of these fields but
-/// not their order. The position of `Host` depends on its release.
-pub fn is_wget_revalidation<'a>(field_names: impl Iterator<Item = &'a str>) -> bool {
-    let is_any =
-        |name: &str, names: &[&str]| names.iter().any(|other| name.eq_ignore_ascii_case(other));
-    let mut names = field_names
-        .filter(|name| !is_any(name, &["Host", "Range"]))
-        .skip_while(|name| !is_any(name, &["If-Modified-Since", "User-Agent"]))
-        .peekable();
-    let mut take_name = |expected| names.next_if(|name| is_any(name, &[expected])).is_some();
-    let has_condition = take_name("If-Modified-Since");
-    // `--user-agent=` omits the field.
-    take_name("User-Agent");
-    has_condition
-        && ["Accept", "Accept-Encoding", "Connection"]
-            .into_iter()
-            .all(take_name)
-}
 
 /// An edge lists the blobs that its clients are reading, so that the origin keeps them.
 pub struct RenewLeases;

@@ -15,8 +15,8 @@ use openssl::{
     nid::Nid,
     pkey::{Id, PKey, Private},
     ssl::{
-        AlpnError, ClientHelloResponse, Ssl, SslContext, SslContextBuilder, SslMethod, SslMode,
-        SslOptions, SslRef, SslSessionCacheMode, SslVersion,
+        AlpnError, ClientHelloResponse, ExtensionContext, Ssl, SslContext, SslContextBuilder,
+        SslMethod, SslMode, SslOptions, SslRef, SslSessionCacheMode, SslVersion,
     },
     x509::{X509, X509VerifyResult},
 };
@@ -31,7 +31,8 @@ use zeroize::Zeroizing;
 use super::{
     CertificateFiles, Mode, TlsConfig,
     client_hello::{
-        CIPHER_LIST, ClientOffer, GROUP_LIST, HTTP_PROTOCOLS, HostKey, iterate_protocols,
+        CIPHER_LIST, ClientOffer, GROUP_LIST, HTTP_PROTOCOLS, HostKey, RSA_SPLIT_CIPHER_LIST,
+        iterate_protocols,
     },
     ffi,
     rustls_handshake::{self, RustlsHandshake},
@@ -408,10 +409,17 @@ fn configure_handshake(ssl: &mut SslRef, hosts: &Hosts) -> Result<(), ErrorStack
         supported_versions: ffi::get_extension(ssl, ffi::SUPPORTED_VERSIONS),
         supported_groups: ffi::get_extension(ssl, ffi::SUPPORTED_GROUPS),
         signature_algorithms: ffi::get_extension(ssl, ffi::SIGNATURE_ALGORITHMS),
+        key_share: ffi::get_extension(ssl, ffi::KEY_SHARE),
+        has_padding: ffi::get_extension(ssl, ffi::PADDING).is_some(),
+        has_encrypt_then_mac: ffi::get_extension(ssl, ffi::ENCRYPT_THEN_MAC).is_some(),
     };
     let host = hosts.select_host(&offer);
     let mode = offer.select_mode(&host.keys);
+    let needs_rsa = mode == Mode::Split && offer.rejects_ecdsa_with_cbc();
     ssl.set_ssl_context(&host.context)?;
+    if needs_rsa {
+        ssl.set_cipher_list(RSA_SPLIT_CIPHER_LIST)?;
+    }
     match mode {
         // With TLS 1.2 as its highest version, the library sends no downgrade sentinel.
         Mode::Split => ssl.set_max_proto_version(Some(SslVersion::TLS1_2)),
@@ -440,6 +448,13 @@ fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
     builder.set_ciphersuites(
         "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256",
     )?;
+    // The ClientHello callback sees only registered extensions. The call fails if the library has this one built in.
+    let _ = builder.add_custom_ext(
+        ffi::PADDING as u16,
+        ExtensionContext::CLIENT_HELLO,
+        |_, _, _| Ok(None::<&[u8]>),
+        |_, _, _, _| Ok(()),
+    );
     builder.set_alpn_select_callback(|_, offered| {
         std::iter::once(MANIFEST_ALPN.as_bytes())
             .chain(HTTP_PROTOCOLS)

@@ -39,6 +39,13 @@ const SPLIT_SUITES: [([u8; 2], KeyType, MacAlgorithm); 4] = [
     ([0xc0, 0x13], KeyType::Rsa, MacAlgorithm::Sha1),
 ];
 
+/// The RSA suites of `SPLIT_SUITES`.
+pub(super) const RSA_SPLIT_CIPHER_LIST: &str = "ECDHE-RSA-AES128-SHA256:ECDHE-RSA-AES128-SHA";
+/// `ECDHE-ECDSA-AES128-CCM`, which GnuTLS offers by default.
+const ECDSA_CCM_SUITE: [u8; 2] = [0xc0, 0xac];
+/// With a longer `key_share`, a ClientHello of GnuTLS is too long to be padded.
+const MAX_PADDED_KEY_SHARE_LENGTH: usize = 256;
+
 /// The application protocols beside that of `digest` mode, in the server's order of preference.
 pub(super) const HTTP_PROTOCOLS: [&[u8]; 2] = [b"http/1.1", b"http/1.0"];
 
@@ -62,6 +69,9 @@ pub(super) struct ClientOffer<'a> {
     pub supported_versions: Option<&'a [u8]>,
     pub supported_groups: Option<&'a [u8]>,
     pub signature_algorithms: Option<&'a [u8]>,
+    pub key_share: Option<&'a [u8]>,
+    pub has_padding: bool,
+    pub has_encrypt_then_mac: bool,
 }
 
 /// Removes a vector whose length has `PREFIX_LENGTH` bytes from `input`, and returns its content.
@@ -102,6 +112,9 @@ impl<'a> ClientOffer<'a> {
                 ffi::SUPPORTED_VERSIONS => offer.supported_versions = extension,
                 ffi::SUPPORTED_GROUPS => offer.supported_groups = extension,
                 ffi::SIGNATURE_ALGORITHMS => offer.signature_algorithms = extension,
+                ffi::KEY_SHARE => offer.key_share = extension,
+                ffi::PADDING => offer.has_padding = true,
+                ffi::ENCRYPT_THEN_MAC => offer.has_encrypt_then_mac = true,
                 _ => {}
             }
         }
@@ -112,10 +125,28 @@ impl<'a> ClientOffer<'a> {
     /// client can use with `keys`.
     pub fn select_split_key_type(&self, keys: &[HostKey]) -> Option<KeyType> {
         let (_, key_type, _) = SPLIT_SUITES.iter().find(|(id, key_type, _)| {
-            self.cipher_suites.as_chunks().0.contains(id)
+            self.has_suite(id)
+                && !(*key_type == KeyType::Ecdsa && self.rejects_ecdsa_with_cbc())
                 && (keys.iter()).any(|key| key.key_type == *key_type && self.accepts_key(key))
         })?;
         Some(*key_type)
+    }
+
+    /// Recognizes Emacs, which offers ECDSA with CBC but rejects it without encrypt-then-MAC. It differs
+    /// from other users of GnuTLS by padding (apt, lftp), by that extension (wget), or by ALPN (libcurl).
+    /// RSA for all of them would triple the cost of their handshakes.
+    pub fn rejects_ecdsa_with_cbc(&self) -> bool {
+        let may_ask_for_padding = self.has_padding
+            || (self.key_share).is_some_and(|shares| shares.len() > MAX_PADDED_KEY_SHARE_LENGTH);
+        self.has_encrypt_then_mac
+            && self.alpn.is_none()
+            && may_ask_for_padding
+            && self.has_suite(&ECDSA_CCM_SUITE)
+            && !self.has_suite(&SPLIT_SUITES[0].0)
+    }
+
+    fn has_suite(&self, id: &[u8; 2]) -> bool {
+        self.cipher_suites.as_chunks().0.contains(id)
     }
 
     pub fn get_host_name(&self) -> Option<String> {
@@ -198,6 +229,35 @@ mod tests {
     }
 
     #[test]
+    fn only_emacs_avoids_ecdsa_among_users_of_gnutls() {
+        let emacs = ClientOffer {
+            cipher_suites: &[0xc0, 0x2b, 0xc0, 0xac, 0xc0, 0x09, 0xc0, 0x2f, 0xc0, 0x13],
+            has_padding: true,
+            has_encrypt_then_mac: true,
+            ..Default::default()
+        };
+        let select_key_type = |offer: &ClientOffer| offer.select_split_key_type(&[ECDSA, RSA]);
+        assert_eq!(select_key_type(&emacs), Some(KeyType::Rsa));
+        assert_eq!(emacs.select_mode(&[ECDSA]), Mode::Passthrough);
+        let apt = ClientOffer {
+            has_padding: false,
+            ..emacs
+        };
+        let wget = ClientOffer {
+            has_encrypt_then_mac: false,
+            ..emacs
+        };
+        for offer in [&apt, &wget] {
+            assert_eq!(select_key_type(offer), Some(KeyType::Ecdsa));
+        }
+        let post_quantum_emacs = ClientOffer {
+            key_share: Some(&[0; 1258]),
+            ..apt
+        };
+        assert_eq!(select_key_type(&post_quantum_emacs), Some(KeyType::Rsa));
+    }
+
+    #[test]
     fn truncated_extensions_select_passthrough() {
         let offer = ClientOffer {
             cipher_suites: &[0x13, 0xc0, 0x13],
@@ -206,6 +266,7 @@ mod tests {
             supported_versions: Some(&[]),
             supported_groups: Some(&[0]),
             signature_algorithms: Some(&[]),
+            ..Default::default()
         };
         assert_eq!(offer.get_host_name(), None);
         assert_eq!(offer.select_mode(&[RSA]), Mode::Passthrough);

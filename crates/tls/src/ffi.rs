@@ -15,7 +15,10 @@ pub const SERVER_NAME: c_uint = 0;
 pub const SUPPORTED_GROUPS: c_uint = 10;
 pub const SIGNATURE_ALGORITHMS: c_uint = 13;
 pub const ALPN: c_uint = 16;
+pub const PADDING: c_uint = 21;
+pub const ENCRYPT_THEN_MAC: c_uint = 22;
 pub const SUPPORTED_VERSIONS: c_uint = 43;
+pub const KEY_SHARE: c_uint = 51;
 
 unsafe extern "C" {
     fn SSL_SESSION_get_max_fragment_length(session: *const openssl_sys::SSL_SESSION) -> u8;

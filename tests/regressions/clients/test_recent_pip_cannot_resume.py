@@ -3,6 +3,7 @@
 Trigger: the connection is cut once inside a wheel. This pip compares the length and resumes with `If-Range`, but only if
 the response has a length. With release 0.3.0 it resumes and exits with 0.
 Usage: SCRIPT VERSION. `scripts/test-regressions` installs that pip in the directory `pip-VERSION` of its environment.
+--override has the site's settings give pip the length.
 """
 
 import io
@@ -15,15 +16,18 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.commands import apply_settings
 from regressions.support.programs import run_text_program
 from regressions.support.tcp_proxies import CuttingProxy
 
 WHEEL_NAME = "example-1-py3-none-any.whl"
+OVERRIDE = '[[location]]\nprefix = "/"\nclient = [{ user_agent = "pip/26.0", needs_chunked_body = false }]\n'
 PIP_COMMAND = [sys.executable, "-m", "pip", "--isolated", "--disable-pip-version-check", "--no-cache-dir"]
 
 
 @pytest.mark.bug("H124", "26.3.1")
 @pytest.mark.bug("H124", "26.0", xfail=True)
+@pytest.mark.bug("H124", "26.0", "--override")
 def test_recent_pip_cannot_resume():
     environment = {"PYTHONPATH": f"{sys.prefix}/pip-{ARGUMENTS[0]}", "PIP_CONFIG_FILE": os.devnull}
     version = re.search(r"pip (\S+)", run_text_program(*PIP_COMMAND, "--version", env=environment, check=True).stdout)
@@ -37,6 +41,8 @@ def test_recent_pip_cannot_resume():
 
     with Cluster() as cluster:
         cluster.publish_files({WHEEL_NAME: wheel.getvalue()})
+        if "--override" in ARGUMENTS:
+            apply_settings(cluster, OVERRIDE)
         proxy = CuttingProxy(cluster.edges[0]["port"])
         if not IS_CONTROL:
             proxy.set_fault(MIB)

@@ -23,7 +23,7 @@ COMMANDS = {
 }
 
 
-@pytest.mark.bug("W48", "curl-date", xfail=True, strict=False)
+@pytest.mark.bug("W48", "curl-date")
 @pytest.mark.bug("W48", "curl-etag")
 @pytest.mark.bug("W48", "curl-etag", "--update", xfail=True, strict=False)
 @pytest.mark.bug("W48", "lftp", xfail=True, strict=False)

@@ -15,7 +15,7 @@ from regressions.support.programs import run_program
 
 @pytest.mark.bug("W55")
 @pytest.mark.bug("W55", "--user-agent=tool")
-@pytest.mark.bug("W55", "--user-agent=tool", "--no-compression", xfail=True)
+@pytest.mark.bug("W55", "--user-agent=tool", "--no-compression")
 def test_wget2_takes_guard_for_success():
     with Cluster() as cluster:
         content, path = create_content(1, 3 * MIB), cluster.directory / "image"

@@ -40,7 +40,7 @@ async def run_wget(cluster, port):
 
 
 @pytest.mark.bug("W54")
-@pytest.mark.bug("W54", "--keep-alive", xfail=True, strict=False)
+@pytest.mark.bug("W54", "--keep-alive")
 def test_wget_accepts_incomplete_chunk():
     CONTENT = create_content("image", 4 * MIB)
 

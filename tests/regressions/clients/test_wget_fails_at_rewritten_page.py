@@ -17,7 +17,7 @@ from regressions.support.commands import run_checked
 from regressions.support.programs import run_program
 
 
-@pytest.mark.bug("B87", xfail=True, strict=False)
+@pytest.mark.bug("B87")
 @pytest.mark.bug("B87", "--convert", xfail=True, strict=False)
 def test_wget_fails_at_rewritten_page():
     converts_links = "--convert" in ARGUMENTS

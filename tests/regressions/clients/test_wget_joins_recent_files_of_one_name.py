@@ -1,7 +1,8 @@
 """P1 (W81): `wget -N -c` joins two files of one name and date that were published right after their modification.
 
-Expected, as in release 0.3.0: it keeps one whole file. --control makes the files a day old.
---shorter (B87) makes them a day old and requests the longer first. wget then exits with 4.
+Expected: it keeps the first file whole, and fails at the second, whose request is also that of a cut copy (W24).
+--control makes the files a day old.
+--shorter (B89) makes them a day old and requests the longer first. wget must then exit with 0.
 """
 
 import os
@@ -17,8 +18,8 @@ from regressions.support.programs import run_program
 PAGES = {"a/page.html": b"aaaa", "b/page.html": b"bbbbbbbb"}
 
 
-@pytest.mark.bug("B89", "--shorter", xfail=True, strict=False)
-@pytest.mark.bug("W82", xfail=True, strict=False)
+@pytest.mark.bug("B89", "--shorter")
+@pytest.mark.bug("W82")
 def test_wget_joins_recent_files_of_one_name():
     is_second_shorter = "--shorter" in ARGUMENTS and not IS_CONTROL
     with Cluster() as cluster:
@@ -34,4 +35,7 @@ def test_wget_joins_recent_files_of_one_name():
         command = ["wget", "-N", "-c", "--tries=2", "--no-proxy", "--ca-certificate", cluster.ca_certificate]
         result = run_program(*command, "-P", output_directory, *urls)
         saved = (output_directory / "page.html").read_bytes()
-    assert result.returncode == 0 and saved in PAGES.values(), f"wget exited {result.returncode} with {saved}"
+    expected_code = 0 if IS_CONTROL or is_second_shorter else 8
+    assert result.returncode == expected_code and saved in PAGES.values(), (
+        f"wget exited {result.returncode} with {saved}"
+    )

@@ -22,7 +22,7 @@ URL_PATH, FILE_NAME = ("/release/", "release/index.html") if "index" in ARGUMENT
 
 @pytest.mark.bug("W71", "redirect")
 @pytest.mark.bug("W71", "publish")
-@pytest.mark.bug("W71", "index", xfail=True)
+@pytest.mark.bug("W71", "index")
 def test_wget_retry_meets_directory():
     def retire_release():
         if "publish" in ARGUMENTS and not IS_CONTROL:

@@ -18,8 +18,8 @@ HAS_ETAG = "--etag" in ARGUMENTS
 OPTIONS = ["--etag-compare", "etag", "--etag-save", "etag"] if HAS_ETAG else ["--user-agent", "mirror-job"]
 
 
-@pytest.mark.bug("W72", xfail=True, strict=False)
-@pytest.mark.bug("W72", "--etag", xfail=True, strict=False)
+@pytest.mark.bug("W72")
+@pytest.mark.bug("W72", "--etag")
 def test_anonymous_squid_hides_truncation():
     with Cluster() as cluster:
         cluster.publish_files(

@@ -14,7 +14,8 @@ from regressions.support.programs import ANONYMOUS_DIRECTIVES, run_program, run_
 OPTIONS = ["-A", "python-requests/2.31"] if "--python" in ARGUMENTS else ["--etag-compare", "tag", "--etag-save", "tag"]
 
 
-@pytest.mark.bug("H136", xfail=True)
+@pytest.mark.bug("H136")
+@pytest.mark.bug("H136", "--python")
 def test_anonymous_squid_never_ends_range():
     CONTENT = create_content(0, 300_000)
 

@@ -29,7 +29,7 @@ COMMANDS = {
 @pytest.mark.bug("W51", "curl-accept")
 @pytest.mark.bug("W51", "curl-compressed")
 @pytest.mark.bug("W51", "wget")
-@pytest.mark.bug("W51", "curl-accept", "--slow", xfail=True, strict=False)
+@pytest.mark.bug("W51", "curl-accept", "--slow")
 def test_copy_with_download_time_stays_old():
     with Cluster() as cluster:
         source, output = cluster.directory / "source", cluster.directory / "SHA256SUMS"

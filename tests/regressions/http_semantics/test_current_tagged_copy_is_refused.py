@@ -14,8 +14,8 @@ from regressions.support.programs import run_text_program
 
 
 @pytest.mark.bug("B69")
-@pytest.mark.bug("B69", "--listing", xfail=True)
-@pytest.mark.bug("B69", "--user-agent", xfail=True)
+@pytest.mark.bug("B69", "--listing")
+@pytest.mark.bug("B69", "--user-agent")
 def test_current_tagged_copy_is_refused():
     with Cluster() as cluster:
         content = create_content(2, 100_000)

@@ -3,6 +3,7 @@
 Expected, as at the site itself: 200 with the whole file, and then 304.
 `nginx`: a reverse proxy that uses HTTP/1.1 and adds no field drops the trailer, so every run downloads the file.
 This case has no cut, and --control adds `X-Forwarded-For`. With --cut, it checks only that the file becomes complete.
+--override has the site's settings put the tag in the head.
 `splitkey`: `splitkey proxy` must not send the tag in the head, or later runs keep the prefix. --control has no cut.
 """
 
@@ -12,18 +13,22 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.commands import apply_settings
 from regressions.support.programs import run_nginx, run_program, start_splitkey_proxy
 from regressions.support.tcp_proxies import TruncatingProxy
 
 
 @pytest.mark.bug("B60", "nginx", xfail=True)
 @pytest.mark.bug("B60", "nginx", "--cut")
+@pytest.mark.bug("B60", "nginx", "--override")
 @pytest.mark.bug("W59", "splitkey")
 def test_etag_trailer_behind_proxy():
     CONTENT = create_content(0, 2 * MIB)
 
     with Cluster() as cluster, contextlib.ExitStack() as stack:
         cluster.publish_files({"image": CONTENT})
+        if "--override" in ARGUMENTS:
+            apply_settings(cluster, '[[location]]\nprefix = "/"\nclient = [{ saves_etag_early = false }]\n')
         address = cluster.edges[0]["https_address"]
         if ARGUMENTS[0] == "nginx":
             field = "proxy_set_header X-Forwarded-For $remote_addr;" if IS_CONTROL else ""

@@ -20,7 +20,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::SockRef;
-use splitkey_link::digest::{INTERMEDIARY_FIELDS, WGET_HEADER, is_wget_revalidation};
+use splitkey_http_clients::{EMPTY_ETAG, WGET_FIELD, is_intermediary_field, is_wget_revalidation};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -132,10 +132,8 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
 /// Whether this is `curl --etag-compare` without a saved tag, and without an intermediary that may drop a trailer.
 fn needs_etag_trailer(head: &Parts) -> bool {
     head.method == Method::GET
-        && (head.headers.get(header::IF_NONE_MATCH)).is_some_and(|value| value == "\"\"")
-        && !INTERMEDIARY_FIELDS
-            .iter()
-            .any(|name| head.headers.contains_key(*name))
+        && (head.headers.get(header::IF_NONE_MATCH)).is_some_and(|value| value == EMPTY_ETAG)
+        && !(head.headers.keys()).any(|name| is_intermediary_field(name.as_str()))
 }
 
 /// curl saves the tag as soon as it arrives, so a truncated response must not have it.
@@ -185,7 +183,7 @@ fn create_site_request(
         .map(|(name, value)| (name.clone(), value.clone()))
         .collect();
     if is_wget_revalidation(head.headers.keys().map(HeaderName::as_str)) {
-        headers.insert(WGET_HEADER, HeaderValue::from_static("1"));
+        headers.insert(WGET_FIELD, HeaderValue::from_static("1"));
     }
     // libtorrent sends only `Host` and `Range` after a connection's first request. The site
     // remembers its exemption by connection, but each request may take another session.

@@ -11,11 +11,11 @@ use super::{
     file::{Representation, format_etag},
 };
 use crate::{
-    Body, ListingBody, Response,
+    Body, Capabilities, ListingBody, Response,
     accept::get_weight,
     conditions::{RangeVersion, Validators, to_http_date},
     file::get_content_type,
-    resume_guard::Hazard,
+    resume_guard::{Hazard, is_end_read},
     target::{URL_ESCAPES, join_path, trim_final_slash},
 };
 
@@ -107,7 +107,7 @@ impl Selection<'_> {
         let etag = format_listing_etag(root, &listing);
         // Before format 3, an origin of release 0.2.0 may serve this date with other markup.
         let has_unique_markup = self.state.has_third_format();
-        let mut validators = Validators {
+        let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),
             // In catalog format 2, a change of the settings advanced no date.
@@ -115,28 +115,38 @@ impl Selection<'_> {
                 && (self.state.get_settings_date() > 0
                     || self.state.get_site_settings().is_empty()),
             // wget needs a 200 for a complete copy too: it follows no link after a 304.
-            may_match_partial_copy: true,
-            is_curl_copy_complete: false,
+            ignores_copy_date: (self.client)
+                .intersects(Capabilities::COMPARES_SIZE | Capabilities::FOLLOWS_LINKS),
+            is_copy_complete: false,
             omits_date: !has_unique_markup,
         };
-        validators.omits_date |= validators.has_outdated_tag(self.request);
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.
             let ranges = self.get_ranges(range_version, u64::MAX).unwrap_or_default();
             let is_guarded = range_version == RangeVersion::Unknown
-                && ranges.iter().any(|range| range.start > 0);
-            let copy_length = self.get_resume_offset().filter(|_| {
-                is_guarded
-                    && self.request.is_from_wget
-                    && validators.matches_copy_date(self.request)
-            });
+                && ranges.iter().any(|range| range.start > 0)
+                && !is_end_read(self.request, self.client, &ranges);
+            let is_not_modified = validators.is_not_modified(self.request);
+            let copy_length = match is_not_modified {
+                _ if !is_guarded => None,
+                true => self.get_own_copy_size(),
+                false => self.get_resume_offset().filter(|_| {
+                    validators.ignores_copy_date && validators.matches_copy_date(self.request)
+                }),
+            };
             if is_guarded && copy_length.is_none() {
-                return Hazard::EarlierVersion.create_response(self.request);
+                return Hazard::EarlierVersion.create_response(self.client);
             }
-            let body = ListingBody::new(root, self.target.path.clone(), listing);
-            let mut response = Response::new(StatusCode::OK, Body::Listing(Box::new(body)));
+            let listing = ListingBody::new(root, self.target.path.clone(), listing);
+            let body = Body::Listing(Box::new(listing));
+            let mut response;
+            if is_not_modified && copy_length.is_some() {
+                response = Response::new(StatusCode::NOT_MODIFIED, body);
+            } else {
+                response = Response::new(StatusCode::OK, body);
+                response.add_field("Content-Type", &[b"text/html; charset=utf-8"]);
+            }
             response.required_length = copy_length;
-            response.add_field("Content-Type", &[b"text/html; charset=utf-8"]);
             response
         })
     }

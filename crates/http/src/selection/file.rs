@@ -9,10 +9,14 @@ use splitkey_store::BlobRef;
 
 use super::Selection;
 use crate::{
-    Body, Response,
+    Body, Capabilities, Response,
     conditions::{RangeVersion, Validators, has_copy_before, to_http_date},
-    file::{create_blob_response, create_range_response, get_content_type, may_have_links},
-    resume_guard::{Hazard, find_hazard, is_aria2, is_wget2},
+    file::{
+        MANIFEST_TYPE_PLACEHOLDER, create_blob_response, create_range_response, get_content_type,
+        may_have_links,
+    },
+    oci::MAX_MANIFEST_LENGTH,
+    resume_guard::{Hazard, find_hazard},
     url_history::{Source, UrlHistory},
 };
 
@@ -64,10 +68,14 @@ impl Selection<'_> {
             file.changed_at = file.changed_at.max(date);
             file.last_modified = file.changed_at;
         }
+        let is_manifest =
+            self.rules.has_oci_manifests && (1..=MAX_MANIFEST_LENGTH).contains(&file.blob.size);
+        let content_type = (is_manifest.then_some(MANIFEST_TYPE_PLACEHOLDER))
+            .or(self.rules.content_type)
+            .map_or_else(|| get_content_type(catalog_path, self.config), Cow::from);
         self.serve_representation(Representation {
             file,
-            content_type: (self.rules.content_type)
-                .map_or_else(|| get_content_type(catalog_path, self.config), Cow::from),
+            content_type,
             content_encoding: self.rules.content_encoding,
             history_path: change_date.is_none().then_some(catalog_path),
             has_redirect_history: aliases.is_guarded || self.state.has_had_undated_settings(),
@@ -150,14 +158,12 @@ impl Selection<'_> {
             ),
             last_modified: to_http_date(file.last_modified),
             is_date_unique: representation.is_date_unique,
-            may_match_partial_copy: file.last_modified + CLOCK_MARGIN
-                >= self.state.get_earliest_commit_time(file.changed_at)
+            // A download that was cut in the second of the file's date leaves a copy with that date.
+            ignores_copy_date: self.client.contains(Capabilities::COMPARES_SIZE)
+                && file.last_modified + CLOCK_MARGIN
+                    >= self.state.get_earliest_commit_time(file.changed_at)
                 && self.get_resume_offset() != Some(file.blob.size),
-            // A cache sends its entry's date with its tag.
-            is_curl_copy_complete: request.may_be_direct_curl
-                && request.has_user_agent("curl/")
-                && request.if_modified_since.is_none()
-                && self.get_resume_offset() == Some(file.blob.size),
+            is_copy_complete: self.get_own_copy_size() == Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
             // A client that repeats an earlier `Last-Modified` of the URL never sends a later date.
             omits_date: !has_copy_before(request, file.last_modified + 1)
@@ -167,19 +173,29 @@ impl Selection<'_> {
                     || (self.state.get_undated_settings_end())
                         .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
         };
-        validators.omits_date |= validators.has_outdated_tag(request);
-        // wget follows no link after a 304. It would append the end of a 200 to a shorter copy.
-        let is_current_page = request.is_from_wget
+        // After a 200 or a 206, wget would append the end of the file to a shorter copy of its date.
+        let may_be_other_file = validators.ignores_copy_date
+            && request.if_none_match.is_empty()
+            && validators.matches_copy_date(request)
+            && (self.get_resume_offset())
+                .is_some_and(|offset| (1..file.blob.size).contains(&offset))
+            && self.is_guarded(&self.rules, file.changed_at);
+        let is_current_page = self.client.contains(Capabilities::FOLLOWS_LINKS)
             && may_have_links(&representation.content_type)
             && (self.get_resume_offset()).is_none_or(|offset| offset >= file.blob.size)
             && validators.is_not_modified(request);
-        validators.may_match_partial_copy |= is_current_page;
-        let wants_digest = request.want_digest.is_some() || is_aria2(request);
+        validators.ignores_copy_date |= is_current_page;
+        let wants_digest =
+            request.want_digest.is_some() || self.client.contains(Capabilities::VERIFIES_DIGEST);
         let mut response = self.respond_conditionally(&validators, |range_version| {
-            let range_version = if is_current_page {
-                RangeVersion::Other
-            } else {
-                range_version
+            let range_version = match self.get_resume_offset() {
+                // wget takes a 200 that is shorter than its copy for a cut one, so it gets 416.
+                Some(offset) if is_current_page && offset > file.blob.size => RangeVersion::Current,
+                _ if is_current_page => RangeVersion::Other,
+                _ if may_be_other_file && range_version == RangeVersion::Unknown => {
+                    return Hazard::OtherFile.create_response(self.client);
+                }
+                _ => range_version,
             };
             let mut response = self.select_content(&representation, range_version);
             response.needs_digest =
@@ -207,9 +223,11 @@ impl Selection<'_> {
 
     fn select_content(&self, representation: &Representation, version: RangeVersion) -> Response {
         let (blob, content_type) = (representation.file.blob, &representation.content_type);
-        // A client would apply `Content-Encoding` to the multipart text.
+        // A client would apply `Content-Encoding` to the multipart text, and each part needs the type.
+        let allows_multipart =
+            representation.content_encoding.is_none() && content_type != MANIFEST_TYPE_PLACEHOLDER;
         let ranges = (self.get_ranges(version, blob.size))
-            .filter(|ranges| ranges.len() < 2 || representation.content_encoding.is_none());
+            .filter(|ranges| ranges.len() < 2 || allows_multipart);
         let is_guarded = self.is_guarded(&self.rules, representation.file.changed_at);
         let has_changed = || {
             representation.has_redirect_history
@@ -220,15 +238,12 @@ impl Selection<'_> {
         let Some(ranges) = ranges else {
             let mut response =
                 create_blob_response(StatusCode::OK, blob, 0..blob.size, content_type);
-            // These read a wheel's metadata from ranges if they are offered, and fail on a 412.
-            let is_installer =
-                self.request.has_user_agent("uv/") || self.request.has_user_agent("pip/");
-            if !(is_installer && is_guarded && has_changed()) {
+            let relies_on_offer = self.client.contains(Capabilities::RELIES_ON_ACCEPT_RANGES);
+            if !(relies_on_offer && is_guarded && has_changed()) {
                 response.add_field("Accept-Ranges", &[b"bytes"]);
             }
-            // With a length, `wget2 --chunk-size` requests ranges, and repeats refused ones without limit.
             if self.request.method == "HEAD"
-                && is_wget2(self.request)
+                && self.client.contains(Capabilities::PROBES_WITH_HEAD)
                 && is_guarded
                 && version == RangeVersion::Unknown
                 && has_changed()
@@ -237,11 +252,11 @@ impl Selection<'_> {
             }
             return response;
         };
-        match find_hazard(self.request, &ranges, Some(blob.size), self.config)
+        match find_hazard(self.request, self.client, &ranges, Some(blob.size))
             .filter(|_| version == RangeVersion::Unknown && is_guarded)
         {
             Some(hazard) if matches!(hazard, Hazard::Gap) || has_changed() => {
-                hazard.create_response(self.request)
+                hazard.create_response(self.client)
             }
             _ => create_range_response(blob, &ranges, content_type),
         }

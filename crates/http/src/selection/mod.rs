@@ -10,7 +10,7 @@ use http::StatusCode;
 use splitkey_catalog::state::{CatalogState, Resolution};
 
 use super::{
-    Body, HttpConfig, Request, Response, Settings,
+    Body, Capabilities, HttpConfig, Request, Response, Settings,
     conditions::{RangeVersion, Validators},
     range::parse_ranges,
     redirect_index::RedirectIndex,
@@ -27,6 +27,8 @@ pub(super) struct Selection<'a> {
     pub unix_time: u64,
     pub redirects: &'a RedirectIndex,
     pub request: &'a Request<'a>,
+    /// The capabilities of `request`, with the overrides of its own URL's settings.
+    pub client: Capabilities,
     /// That of `request`, or of a redirect's destination.
     pub host: &'a str,
     pub state: &'a CatalogState,
@@ -101,6 +103,12 @@ impl Selection<'_> {
         }
     }
 
+    /// Returns the size of the copy that the request's conditions describe, if `Range` gives it.
+    fn get_own_copy_size(&self) -> Option<u64> {
+        let is_own_copy = self.client.contains(Capabilities::DATES_RESUMED_COPY);
+        is_own_copy.then(|| self.get_resume_offset())?
+    }
+
     /// Evaluates the preconditions, calls `create_response` if they hold, and adds the validators.
     fn respond_conditionally(
         &self,
@@ -114,24 +122,27 @@ impl Selection<'_> {
         let mut response = if validators.is_not_modified(self.request) {
             // After a 304, a cache serves the range from its own copy, so the resume guard comes
             // first. Only a response with a blob can wait for its `Digest`.
-            (is_shared_cache_revalidation(self.request) && !validators.is_curl_copy_complete)
+            (is_shared_cache_revalidation(self.request, self.client)
+                && !validators.is_copy_complete)
                 .then(|| create_response(range_version))
                 .filter(|response| {
-                    response.status == Hazard::EarlierVersion.get_status(self.request)
+                    response.status == Hazard::EarlierVersion.get_status(self.client)
                         || response.needs_digest
+                        || response.status == StatusCode::NOT_MODIFIED
                 })
                 .unwrap_or_else(|| Response::new(StatusCode::NOT_MODIFIED, Body::None))
         } else {
             create_response(range_version)
         };
         if !response.status.is_client_error() {
-            if self.request.needs_etag_trailer() {
+            if self.client.contains(Capabilities::SAVES_ETAG_EARLY) && self.request.has_empty_tag()
+            {
                 let etag = String::from_utf8_lossy(validators.etag);
                 response.trailer = format!("ETag: \"{etag}\"\r\n");
             } else {
                 response.add_field("ETag", &[b"\"", validators.etag, b"\""]);
             }
-            if !validators.omits_date {
+            if !(validators.omits_date || validators.is_date_discarded(self.request, self.client)) {
                 response.add_formatted_field("Last-Modified", validators.last_modified);
             } else if self.request.if_modified_since.is_some() && response.status.is_success() {
                 // A cache's other clients would date their copies by the download. `Vary` covers

@@ -9,7 +9,7 @@ use splitkey_catalog::state::Resolution;
 
 use super::{Selection, create_version_mismatch, file::format_etag};
 use crate::{
-    Response,
+    Capabilities, Response,
     conditions::{RangeVersion, has_copy_before, has_range_validator},
     resume_guard::{Hazard, find_hazard},
     settings::Destination,
@@ -43,7 +43,7 @@ impl Selection<'_> {
         if let Some(date) = self.find_change_date(Source::Catalog(&catalog_path, blob.as_ref()))
             && let Some(hazard) = self.find_redirect_hazard(date, blob.map(|blob| blob.size))
         {
-            return hazard.create_response(self.request);
+            return hazard.create_response(self.client);
         }
         let encoding = destination.rules.content_encoding;
         let find_etag = || Some(format_etag(&blob?, encoding, &mut [0; 64]).into());
@@ -52,15 +52,19 @@ impl Selection<'_> {
     }
 
     /// A retrying wget loses its offset at a redirect, and then exits with 0 beside the partial file.
-    /// It retries only at a URL that has served a file. `target_date` can extend the guard.
+    /// It retries only at a URL that has served content. `target_date` can extend the guard.
     pub(super) fn refuse_wget_retry(&self, target_date: u64) -> Option<Response> {
-        let is_wget_resume = (self.request.is_from_wget || self.request.may_be_direct_wget)
+        let is_wget_resume = self.client.contains(Capabilities::LOSES_OFFSET_AT_REDIRECT)
             && self.get_resume_offset() > Some(0)
             && self.target.get_version().is_none();
         let history = is_wget_resume.then(|| self.collect_history())?;
-        let date = history.find_file_change_date(self.state, &self.target.path)?;
+        // `wget -m -c` sends a range and a date for its copy of a directory, and must follow the redirect.
+        if self.target.path.ends_with(b"/") && self.request.if_modified_since.is_some() {
+            return None;
+        }
+        let date = history.find_content_change_date(self.state, &self.target.path)?;
         (self.is_guarded(&self.rules, date.max(target_date)))
-            .then(|| Hazard::LostOffset.create_response(self.request))
+            .then(|| Hazard::LostOffset.create_response(self.client))
     }
 
     /// Checks the `version` parameter against the destination's entity tag, and passes it on.
@@ -86,17 +90,16 @@ impl Selection<'_> {
     fn refuse_external_redirect(&self, destination: &str) -> Option<Response> {
         let date = self.find_change_date(Source::External(destination))?;
         if let Some(hazard) = self.find_redirect_hazard(date, None) {
-            return Some(hazard.create_response(self.request));
+            return Some(hazard.create_response(self.client));
         }
-        // apt keeps its index in place of an older one whatever the status, so a refusal gains nothing.
-        let is_apt = self.request.has_user_agent("Debian APT-");
+        let needs_refusal = !self.client.contains(Capabilities::KEEPS_NEWER_INDEX);
         if !self.is_guarded(&self.rules, date) {
             None
         } else if self.target.get_version().is_some() {
             Some(create_version_mismatch())
         } else {
-            (has_copy_before(self.request, date) && !is_apt)
-                .then(|| Hazard::EarlierDate.create_response(self.request))
+            (has_copy_before(self.request, date) && needs_refusal)
+                .then(|| Hazard::EarlierDate.create_response(self.client))
         }
     }
 
@@ -108,7 +111,7 @@ impl Selection<'_> {
             // Another server would accept an earlier target's date if its own file has the same.
             None => has_range_validator(self.request, change_date),
         };
-        find_hazard(self.request, &ranges, size, self.config)
+        find_hazard(self.request, self.client, &ranges, size)
             .filter(|_| !has_validator && self.is_guarded(&self.rules, change_date))
     }
 }

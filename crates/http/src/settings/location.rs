@@ -12,7 +12,7 @@ use percent_encoding::percent_encode;
 use serde::Deserialize;
 use splitkey_catalog::state::{UrlAction, UrlRule};
 
-use super::{normalize_host, pattern::Pattern};
+use super::{client::ClientOverride, normalize_host, pattern::Pattern};
 use crate::target::{Target, URL_ESCAPES};
 
 /// Each name costs a catalog lookup for each request of a directory.
@@ -50,6 +50,8 @@ pub(super) struct Location {
     listings: Option<bool>,
     #[serde(default, with = "humantime_serde")]
     resume_guard: Option<Duration>,
+    oci_manifests: Option<bool>,
+    pub client: Option<Vec<ClientOverride>>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -90,6 +92,10 @@ pub(crate) struct Rules<'a> {
     pub listings: Option<bool>,
     /// How long after a path's last change the resume guard applies. `None` is for ever.
     pub resume_guard: Option<Duration>,
+    /// A file's `Content-Type` comes from its content.
+    pub has_oci_manifests: bool,
+    /// The `client` tables of each location. Later ones take precedence.
+    pub client_overrides: Vec<&'a [ClientOverride]>,
 }
 
 impl Rules<'_> {
@@ -203,6 +209,11 @@ impl Location {
             || self.headers.keys().any(is_content_field)
     }
 
+    /// Whether the table has a key that an origin with only catalog format 6 cannot parse.
+    pub fn needs_seventh_format(&self) -> bool {
+        self.oci_manifests.is_some() || self.client.is_some()
+    }
+
     pub fn matches_host(&self, host: &str) -> bool {
         self.host.as_ref().is_none_or(|name| name == host)
     }
@@ -254,6 +265,8 @@ impl Location {
         rules.index = self.index.as_ref().or(rules.index);
         rules.listings = self.listings.or(rules.listings);
         rules.resume_guard = self.resume_guard.or(rules.resume_guard);
+        rules.has_oci_manifests = self.oci_manifests.unwrap_or(rules.has_oci_manifests);
+        rules.client_overrides.extend(self.client.as_deref());
     }
 }
 

@@ -1,5 +1,6 @@
 //! The site's replicated settings: roots per host name, and rules per location.
 
+mod client;
 mod location;
 mod pattern;
 
@@ -20,6 +21,8 @@ use super::{
 
 /// Every worker compiles the patterns when the settings change.
 const MAX_PATTERN_COUNT: usize = 1000;
+/// A request compares its `User-Agent` with each table of the locations that match.
+const MAX_CLIENT_TABLE_COUNT: usize = 1000;
 /// As in browsers and wget.
 const MAX_REDIRECT_COUNT: usize = 20;
 /// Every worker parses the settings when they change.
@@ -76,6 +79,11 @@ impl Settings {
                 "key `roots`: host {host:?} is repeated"
             );
         }
+        let client_tables = (file.location.iter()).flat_map(|location| &location.client);
+        ensure!(
+            client_tables.flatten().count() <= MAX_CLIENT_TABLE_COUNT,
+            "the locations have more than {MAX_CLIENT_TABLE_COUNT} `client` tables"
+        );
         let mut field_lengths = HashMap::new();
         let (mut globs, mut encoding_count) = (Vec::new(), 0);
         for (index, mut location) in file.location.into_iter().enumerate() {
@@ -139,12 +147,17 @@ impl Settings {
     /// Returns the roots by host name, or `None` if an origin that supports only catalog format 2 cannot
     /// parse these settings.
     pub fn into_second_format_roots(self) -> Option<BTreeMap<String, String>> {
-        let mut locations = self
-            .locations
-            .values()
-            .flatten()
-            .chain(&self.pattern_locations);
-        (!locations.any(Location::needs_third_format)).then_some(self.roots)
+        let needs_third_format = self.iterate_locations().any(Location::needs_third_format);
+        (!needs_third_format).then_some(self.roots)
+    }
+
+    /// Whether an origin that supports only catalog format 6 cannot parse these settings.
+    pub fn needs_seventh_format(&self) -> bool {
+        self.iterate_locations().any(Location::needs_seventh_format)
+    }
+
+    fn iterate_locations(&self) -> impl Iterator<Item = &Location> {
+        (self.locations.values().flatten()).chain(&self.pattern_locations)
     }
 
     /// Returns the catalog path of the `/` of `host`, without a trailing slash.

@@ -1,3 +1,4 @@
+mod clients;
 mod redirect_targets;
 mod settings;
 mod url_history;
@@ -126,7 +127,7 @@ fn send_to_host(
             listing.measure_slice();
         }
     }
-    response.check_listing_length(&request);
+    response.check_listing_length();
     let status = response.status.as_u16();
     let (mut output, body) = site.finish_response(response, &request, "date");
     match body {
@@ -226,8 +227,8 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("If-Match: W/ETAG", 412),
         ("If-Unmodified-Since: LATER", 412),
         ("Range: bytes=5-", 412),
-        ("Range: bytes=0-4", 412),
-        ("Range: bytes=-5", 412),
+        ("Range: bytes=0-4", 206),
+        ("Range: bytes=-5", 206),
         ("Range: bytes=0-9,10-19", 412),
         ("Range: bytes=20-", 412),
         ("Range: bytes=0-", 206),
@@ -272,7 +273,11 @@ fn conditions_and_the_resume_guard_select_the_status() {
             304,
         ),
         (
-            "Range: bytes=20-|User-Agent: curl/8|If-None-Match: ETAG|If-Modified-Since: DATE",
+            "Range: bytes=20-|User-Agent: curl/8|If-Modified-Since: DATE|If-None-Match: ETAG",
+            304,
+        ),
+        (
+            "If-Modified-Since: DATE|If-None-Match: ETAG|Range: bytes=20-|User-Agent: curl/8",
             412,
         ),
         ("Range: bytes=5-|If-Modified-Since: DATE|Via: 1.1 a", 412),
@@ -373,79 +378,6 @@ fn lftp_resumes_but_gets_no_segment() {
 }
 
 #[test]
-fn framing_is_chunked_only_for_clients_that_ignore_truncation() {
-    use framing::Framing::*;
-    const PIP: &str =
-        "Host: h|User-Agent: pip/23.2|Accept-Encoding: gzip|Accept: */*|Connection: keep-alive";
-    let format_pip_fields =
-        |version, encoding| PIP.replace("23.2", version).replace("gzip", encoding);
-    for (target, fields, expected_framing) in [
-        ("/simple/a/", PIP, Chunked),
-        ("/a.whl", PIP, Chunked),
-        ("/a.whl", &format_pip_fields("26.1 {}", "identity"), Length),
-        (
-            "/a.whl",
-            &format_pip_fields("27.0.1 {}", "identity"),
-            Length,
-        ),
-        (
-            "/a.whl",
-            &format_pip_fields("26.0.1 {}", "identity"),
-            Chunked,
-        ),
-        ("/a.whl", &format_pip_fields("26.1", "identity"), Chunked),
-        ("/simple/a/", &format_pip_fields("26.1 {}", "gzip"), Chunked),
-        ("/", "Host: h|Accept-Encoding: gzip", Chunked),
-        ("/", "Host: h|User-Agent: go|Accept-Encoding: gzip", Length),
-        ("/", "Host: h|Accept-Encoding: identity", Chunked),
-        (
-            "/",
-            "User-Agent: tool|Host: h|Accept: */*|Connection: keep-alive",
-            Chunked,
-        ),
-        (
-            "/",
-            "Host: h|Accept-Encoding: identity|via: 1.1 cache",
-            Length,
-        ),
-        // Both urllib and `wget -N` can send these.
-        (
-            "/",
-            "Host: h|If-Modified-Since: d|User-Agent: Wget/1.21|Accept: */*|Accept-Encoding: identity|Connection: close",
-            Chunked,
-        ),
-        // wget, Node.js, and nginx as a reverse proxy for urllib and requests.
-        (
-            "/",
-            "Host: h|User-Agent: Wget|Accept: */*|Accept-Encoding: identity|Connection: Keep-Alive",
-            Length,
-        ),
-        (
-            "/",
-            "Accept-Encoding: identity|Host: h|Connection: close",
-            Length,
-        ),
-        (
-            "/",
-            "Host: h|Accept-Encoding: identity|User-Agent: Python-urllib/3.11",
-            Length,
-        ),
-        (
-            "/",
-            "Host: h|Connection: close|User-Agent: python-requests/2.28|Accept-Encoding: gzip|Accept: */*",
-            Length,
-        ),
-    ] {
-        let input = format!(
-            "GET {target} HTTP/1.1\r\n{}\r\n\r\n",
-            fields.replace('|', "\r\n")
-        );
-        let request = Request::parse(input.as_bytes()).unwrap().unwrap();
-        assert_eq!(request.framing, expected_framing, "{fields}");
-    }
-}
-
-#[test]
 fn chunked_bodies_decode_to_the_ordinary_ones() {
     for (target, field) in [
         ("/file", "A: b"),
@@ -464,7 +396,7 @@ fn chunked_bodies_decode_to_the_ordinary_ones() {
         assert_eq!(reply.get_field("Content-Length"), None);
     }
     let (mut head, length) = (Vec::new(), 5 << 30);
-    let parts = framing::encode_chunks(vec![Part::Range { offset: 1, length }], "", &mut head);
+    let parts = chunks::encode_chunks(vec![Part::Range { offset: 1, length }], "", &mut head);
     assert_eq!((&head[..], parts.len()), (&b"3fffffff\r\n"[..], 12));
 }
 
@@ -482,7 +414,7 @@ fn whole_chunked_body_states_its_length() {
                 "User-Agent: Java/17",
                 "Accept: */*",
                 "Accept-Encoding: identity",
-                "Connection: Keep-Alive",
+                "Connection: close",
             ],
         );
         assert_eq!(reply.get_field("Connection"), Some("close"));
@@ -707,10 +639,14 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
 
     #[test]
-    fn replaced_file_is_never_served_in_part_without_a_validator(specifiers in "([0-9]{0,2}-[0-9]{0,2} ?,?){1,3}") {
+    fn replaced_file_is_served_only_from_its_ends_without_a_validator(specifiers in "([0-9]{0,2}-[0-9]{0,2} ?,?){1,3}") {
         let field = format!("Range: bytes={specifiers}");
         let reply = get("/replaced", &[&field]);
+        let has_only_end_ranges = specifiers.split(',').map(str::trim).all(|specifier| {
+            specifier.is_empty() || specifier.starts_with('-') || specifier.starts_with("0-")
+        });
         prop_assert!(reply.status == 412 || reply.body.as_bytes() == CONTENT
+            || (reply.status == 206 && has_only_end_ranges)
             || reply.get_field("Content-Range") == Some("bytes 0-0/20"));
         prop_assert!(matches!(get("/file", &[&field]).status, 200 | 206 | 416));
     }

@@ -240,7 +240,7 @@ impl Established {
         if matches!(&response.body, Body::Listing(listing) if !listing.is_measured()) {
             return StartResult::Waiting(Phase::Measuring(Box::new(response)));
         }
-        response.check_listing_length(&request);
+        response.check_listing_length();
         match self.admit_response(&mut request, &mut response, lookups, context) {
             Ok(permit) => {
                 if self.transport.get_mode() == Mode::Digest && request.method != "HEAD" {

@@ -2,7 +2,7 @@
 //!
 //! A descriptor ends with close_notify, so its response is the connection's last.
 
-use splitkey_http::{Body, Request};
+use splitkey_http::{Body, Capabilities, Request};
 use splitkey_link::frame::OriginFrame;
 use splitkey_tagging::INLINE_LIMIT;
 
@@ -14,11 +14,10 @@ impl Established {
     /// once. Call it only if no other request has arrived after `request`.
     pub(super) fn prepare_sealing(&self, request: &mut Request, body: &Body, context: &Context) {
         let min_size = context.environment.handle.get_min_takeover_size();
-        // apt stops pipelining for its whole run if a server closes the connection early.
         if matches!(body, Body::Blob(blob, _) if blob.size >= min_size)
             && body.get_length() > INLINE_LIMIT
             && request.method != "HEAD"
-            && !(request.user_agent).is_some_and(|agent| agent.starts_with(b"Debian APT"))
+            && !(request.capabilities).contains(Capabilities::NEEDS_PERSISTENT_CONNECTION)
             && self.supports_descriptors()
         {
             request.keep_alive = false;

@@ -49,6 +49,9 @@ async fn set_settings(
     // Until the log is replayed, the local state has an earlier format.
     (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
     (catalog.check_reserved_log_space(false).await).map_err(reject_as_unavailable)?;
+    if settings.needs_seventh_format() {
+        (catalog.require_format(FormatVersion::SEVENTH).await).map_err(reject_as_unavailable)?;
+    }
     let command = match catalog.require_format(FormatVersion::THIRD).await {
         Ok(()) => create_update(&catalog, &replicator, &text).await?,
         Err(error) => ExtensionCommand::SetSiteSettings {

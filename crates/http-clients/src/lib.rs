@@ -1,0 +1,26 @@
+//! Recognizes an HTTP client from a request's fields, and gives its [`Capabilities`].
+//!
+//! No other crate may test `User-Agent` or the order of fields: code that selects a response tests only
+//! capabilities, so that site settings can override them. See journal/client-capabilities.md.
+
+#![forbid(unsafe_code)]
+
+mod capabilities;
+mod fields;
+mod framing;
+mod programs;
+mod recognition;
+#[cfg(test)]
+mod tests;
+
+pub use self::{
+    capabilities::Capabilities,
+    fields::{is_intermediary_field, is_wget_revalidation},
+    programs::{RANGE_VERIFYING_AGENTS, has_agent_prefix},
+    recognition::recognize_client,
+};
+
+/// Name of the request field with which `splitkey proxy` reports [`is_wget_revalidation`] for its client.
+pub const WGET_FIELD: &str = "splitkey-wget";
+/// The `If-None-Match` of `curl --etag-compare` without a saved tag.
+pub const EMPTY_ETAG: &[u8] = b"\"\"";
