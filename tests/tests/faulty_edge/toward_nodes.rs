@@ -77,8 +77,15 @@ fn receive_frames(link: &mut RawLink) -> io::Result<Received> {
             OriginFrame::Splice(splice) => received.tagged_length += u64::from(splice.length),
             OriginFrame::Close(reason) => received.close_reason = Some(reason),
             OriginFrame::Pong(_) => break,
-            OriginFrame::InputCredit { .. } | OriginFrame::Status { .. } => {}
-            _ => panic!("an edge whose pings have no flags got a frame that requires one"),
+            OriginFrame::InputCredit { .. }
+            | OriginFrame::Status { .. }
+            | OriginFrame::Demand(_)
+            | OriginFrame::Load(_)
+            | OriginFrame::Blob(_)
+            | OriginFrame::Holder { .. }
+            | OriginFrame::FillHint(_)
+            | OriginFrame::Descriptor { .. } => {}
+            _ => panic!("the origin sent a frame that the edge did not ask for"),
         }
     }
     Ok(received)
