@@ -159,8 +159,7 @@ class Verification:
         for node in selected_nodes:
             config = nodes.format_config(self.inventory, node, self.credentials)
             config += SETTINGS[node.machine.role]
-            # Release 0.2.0 refuses this key.
-            if self.schedule == "faults" and node.machine.role == "origin":
+            if node.machine.role == "origin":
                 config += 'tagging.min_takeover_size = "32 MiB"\n'
             if self.has_origin_regions and node.machine.role == "origin":
                 config += f'region = "{node.machine.site}"'
@@ -257,7 +256,6 @@ class Verification:
             RECORD_SECONDS,
             self.serving_edges,
             is_shared_site="publisher" in self.roles,
-            has_previous_release=self.schedule != "faults",
         )
 
     def publish_archive(self) -> None:

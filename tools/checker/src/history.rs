@@ -29,12 +29,6 @@ pub enum Event {
         generation: u64,
         period: Range<u64>,
     },
-    /// Some nodes run release 0.2.0, which neither orders settings nor guards a redirect's URL.
-    PreviousRelease,
-    /// The cluster began with release 0.2.0, whose settings put every URL under the resume guard.
-    UpgradeFromSecondRelease,
-    /// From this time on, no node runs the previous release.
-    Upgrade(u64),
     SettingsWrite(SettingsWrite),
     RedirectedRequest(Box<RedirectedRequest>),
     /// A long download that had run for 10 s when one origin after another was killed.

@@ -19,8 +19,6 @@ use model::Model;
 pub use report::{Guarantee, Report};
 
 const MAX_ORIGIN_SHARE_PERCENT: u64 = 5;
-/// What releases 0.2.0 and 0.3.0 send for a mutable path.
-const PREVIOUS_CACHE_CONTROL: &str = "no-cache, max-age=0";
 const IMMUTABLE_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
 
 pub fn check_history(history: &[Event]) -> Report {
@@ -41,9 +39,6 @@ pub fn check_history(history: &[Event]) -> Report {
             | Event::Status { .. }
             | Event::Expiry { .. }
             | Event::ImmutablePrefix(_)
-            | Event::PreviousRelease
-            | Event::UpgradeFromSecondRelease
-            | Event::Upgrade(_)
             | Event::HealthyRestarts { .. }
             | Event::SettingsWrite(_)
             | Event::RedirectedRequest(_)
@@ -180,21 +175,12 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     let is_immutable = model.is_immutable(&exchange.request.path);
     let cache_control = if is_immutable {
         IMMUTABLE_CACHE_CONTROL
-    } else if exchange.request_time < model.upgrade_time
-        && response.cache_control.as_deref() == Some(PREVIOUS_CACHE_CONTROL)
-    {
-        PREVIOUS_CACHE_CONTROL
     } else {
         "no-cache, max-age=0, must-revalidate"
     };
-    // While an origin of release 0.2.0 may serve other markup, no date identifies a listing.
-    let may_lack_date = model.began_with_second_release
-        && exchange.request_time < model.upgrade_time
-        && response.cache_control.as_deref() != Some(PREVIOUS_CACHE_CONTROL)
-        && exchange.request.path.ends_with('/');
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
-        && (response.last_modified.is_none() && !may_lack_date
+        && (response.last_modified.is_none()
             || response.cache_control.as_deref() != Some(cache_control))
     {
         add_violation(

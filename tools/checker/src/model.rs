@@ -14,9 +14,6 @@ pub struct Model<'a> {
     pub foreign_generations: BTreeSet<u64>,
     /// The time of each edge's first confirmed revocation.
     pub revocation_times: HashMap<SocketAddr, u64>,
-    /// Before this time, some nodes ran release 0.2.0.
-    pub upgrade_time: u64,
-    pub began_with_second_release: bool,
     immutable_prefix: Option<&'a str>,
     /// For each request path, the generations that changed it.
     changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
@@ -33,9 +30,6 @@ impl<'a> Model<'a> {
                 Event::ForeignGeneration(generation) => {
                     model.foreign_generations.extend([generation])
                 }
-                Event::Upgrade(time) => model.upgrade_time = time,
-                Event::PreviousRelease if model.upgrade_time == 0 => model.upgrade_time = u64::MAX,
-                Event::UpgradeFromSecondRelease => model.began_with_second_release = true,
                 Event::ImmutablePrefix(ref prefix) => model.immutable_prefix = Some(prefix),
                 Event::Revocation { time, edge } => model.revocation_times.extend([(edge, time)]),
                 _ => {}
@@ -133,8 +127,6 @@ impl<'a> Model<'a> {
             let mut earlier_files = self.changes[request.path.as_str()].range(..=generation);
             if earlier_files
                 .any(|(_, earlier_file)| earlier_file.is_some_and(|other| other != file))
-                // An origin of release 0.2.0, which has another `Cache-Control`, lacks this guard.
-                || self.began_with_second_release && (exchange.request_time >= self.upgrade_time || response.status == 412 && response.cache_control.as_deref() != Some(crate::PREVIOUS_CACHE_CONTROL))
             {
                 expected_status = 412;
             }
@@ -188,11 +180,7 @@ impl<'a> Model<'a> {
                 .eq(listing.iter().map(|(name, size)| (name.as_str(), *size)))
         };
         let tagged_listing = self.listings.get(&(request.path.as_str(), etag.as_str()));
-        // Settings have no date during an upgrade, so an upgraded origin trusts no listing's date.
-        let ignores_date = exchange.request_time < self.upgrade_time
-            && matches!(request.condition, Some(Condition::IfModifiedSince(_)));
-        (response.status == evaluate_condition(request, etag, response)
-            || ignores_date && response.status == 200)
+        response.status == evaluate_condition(request, etag, response)
             && tagged_listing.is_none_or(|listing| is_current(listing))
             && !matches!(&response.body, Body::Listing(listing) if !is_current(listing))
     }

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use crate::history::{Body, Condition, Event, Exchange, RedirectedRequest, Request, Response};
+use crate::history::{Body, Event, Exchange, RedirectedRequest, Request, Response};
 use crate::model::Model;
 use crate::ordering::Timeline;
 use crate::{Guarantee, Report};
@@ -19,7 +19,6 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
     let (mut possible, mut observed) = (Timeline::default(), Timeline::default());
     let (mut targets, mut exchanges, mut redirected_requests) =
         (HashMap::new(), Vec::new(), Vec::new());
-    let start_time = model.upgrade_time;
     let mut first_move_time = u64::MAX;
     for event in history {
         match event {
@@ -29,7 +28,7 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
                 }
                 targets.insert(write.version, write.redirect_target.as_str());
                 possible.record_generation(write.time.start, write.version);
-                if write.is_confirmed && write.time.start >= start_time {
+                if write.is_confirmed {
                     observed.record_generation(write.time.end + 1, write.version);
                 }
                 let outcome = if write.is_confirmed {
@@ -50,10 +49,7 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
     }
 
     exchanges.sort_by_key(|exchange| exchange.request_time);
-    for exchange in exchanges
-        .into_iter()
-        .filter(|exchange| exchange.request_time >= start_time)
-    {
+    for exchange in exchanges.into_iter() {
         let Some(response) = get_answer(exchange) else {
             continue;
         };
@@ -79,7 +75,7 @@ pub fn check_settings(history: &[Event], model: &Model, report: &mut Report) {
 }
 
 /// Returns the final status, or the violated rule. `targets` is by version of the
-/// settings, and no publish changes one. A copy from before an upgrade is not checked.
+/// settings, and no publish changes one.
 fn check_redirect(
     request: &RedirectedRequest,
     targets: &HashMap<u64, &str>,
@@ -92,14 +88,8 @@ fn check_redirect(
     let Request {
         ranges, condition, ..
     } = &request.redirect.request;
-    // Release 0.2.0 recorded no redirects, so any may have moved under it.
-    let may_have_moved = |time| first_move_time < time || model.upgrade_time > 0;
-    // Earlier releases also refused a date at the redirect itself.
-    let has_date = matches!(condition, Some(Condition::IfRangeDate(_)));
-    let lacks_validator =
-        condition.is_none() || has_date && request.redirect.request_time < model.upgrade_time;
     let is_guarded = |response: &Response| {
-        !ranges.is_empty() && lacks_validator && may_have_moved(response.head_time)
+        !ranges.is_empty() && condition.is_none() && first_move_time < response.head_time
     };
     if redirect.status == 412 && is_guarded(redirect) {
         return Ok(Some(412));
@@ -119,8 +109,7 @@ fn check_redirect(
         .ok_or("the target was not published")?;
     let is_file = response.etag.as_ref() == Some(&file.hash)
         && [Body::Unidentified, Body::Version(file.version)].contains(&response.body);
-    let has_other_copy = (request.copy.as_ref())
-        .is_some_and(|(etag, time)| *etag != file.hash && *time >= model.upgrade_time);
+    let has_other_copy = (request.copy.as_ref()).is_some_and(|(etag, _)| *etag != file.hash);
     match response.status {
         206 | 304 if has_other_copy => Err("the client extends or keeps a copy of other content"),
         200 | 206 | 304 if is_file => Ok(Some(response.status)),

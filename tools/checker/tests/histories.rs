@@ -86,16 +86,11 @@ fn assert_violations(events: impl IntoIterator<Item = Event>, expected: &[Guaran
 }
 
 #[test]
-fn previous_cache_control_is_valid_only_before_an_upgrade() {
-    let create_previous_read = |time| {
-        create_edited_read(time, 2, |_, response| {
-            response.cache_control = Some("no-cache, max-age=0".into())
-        })
-    };
-    assert_violations([create_previous_read(250)], &[Validators]);
-    for (time, expected) in [(299, &[][..]), (300, &[Validators])] {
-        assert_violations([create_previous_read(time), Event::Upgrade(300)], expected);
-    }
+fn cache_control_without_revalidation_is_invalid() {
+    let read = create_edited_read(250, 2, |_, response| {
+        response.cache_control = Some("no-cache, max-age=0".into())
+    });
+    assert_violations([read], &[Validators]);
 }
 
 #[test]

@@ -17,11 +17,8 @@ use clap::Parser;
 use injector::{Injector, InjectorOptions};
 use machines::Machines;
 use recorder::Recorder;
-use splitkey_checker::{
-    check_history,
-    history::{Event, read_history},
-};
-use splitkey_harness::{RunCommand, TIMEOUT, find_binary};
+use splitkey_checker::{check_history, history::read_history};
+use splitkey_harness::{TIMEOUT, find_binary};
 use tokio::signal::unix::{SignalKind, signal};
 use workload::{Site, Workload, WorkloadOptions};
 
@@ -55,17 +52,7 @@ fn main() -> Result<()> {
             enter_mount_namespace()?;
             let binary = (faults.previous_binary.clone().filter(|_| faults.no_upgrade))
                 .map_or_else(|| find_binary("splitkey"), Ok)?;
-            let is_upgrade = faults.previous_binary.is_some() && !faults.no_upgrade;
-            record_and_check(&options, is_upgrade, |recorder| {
-                if let Some(previous_binary) =
-                    faults.previous_binary.as_ref().filter(|_| is_upgrade)
-                    && Command::new(previous_binary)
-                        .arg("--version")
-                        .run_checked()?
-                        .contains(" 0.2.")
-                {
-                    recorder.record_event(Event::UpgradeFromSecondRelease);
-                }
+            record_and_check(&options, |recorder| {
                 let machines = Machines::start(
                     faults.origins,
                     faults.edges + 1,
@@ -89,7 +76,7 @@ fn main() -> Result<()> {
             site,
             duration,
         } => {
-            record_and_check(&options, site.previous_release, |recorder| {
+            record_and_check(&options, |recorder| {
                 // A fault may last for the whole duration.
                 Workload::new(
                     &site,
@@ -106,15 +93,11 @@ fn main() -> Result<()> {
 
 fn record_and_check(
     options: &WorkloadOptions,
-    has_previous_release: bool,
     record_history: impl FnOnce(&Recorder) -> Result<()>,
 ) -> Result<()> {
     std::fs::create_dir_all(&options.output_directory)?;
     let history_path = options.output_directory.join("history.jsonl");
     let recorder = Recorder::create(&history_path)?;
-    if has_previous_release {
-        recorder.record_event(Event::PreviousRelease);
-    }
     recorder.record_outage(record_history(&recorder));
     check_history(&read_history(&history_path)?).print_verdict()
 }

@@ -98,14 +98,6 @@ impl FaultKind {
         )
     }
 
-    /// Such a fault follows the upgrade, because releases 0.2.0 and 0.3.0 do not withstand it.
-    pub fn breaks_previous_release(self) -> bool {
-        matches!(
-            self,
-            RestartHealthyNodes | ElectDuringStalledSyncs | RecoverWithoutOrigin
-        )
-    }
-
     pub fn is_partition(self) -> bool {
         matches!(
             self,

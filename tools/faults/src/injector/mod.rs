@@ -44,7 +44,7 @@ pub struct InjectorOptions {
     /// Give each pair of origins a region, and so regional barriers
     #[arg(long)]
     pub regions: bool,
-    /// Start the nodes with this build of release 0.2.0 or 0.3.0. A restart upgrades a node other than origin-0
+    /// Start the nodes with this build of release 0.4.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
     pub previous_binary: Option<PathBuf>,
@@ -118,7 +118,8 @@ impl<'a, 'w> Injector<'a, 'w> {
         });
         let mut schedule: Vec<_> = shuffles.flatten().take(options.faults).collect();
         if self.machines.is_mixed() {
-            schedule.sort_by_key(|kind| kind.breaks_previous_release());
+            // Without origin-0, a recovery would raise the catalog's format, and it could not return.
+            schedule.sort_by_key(|kind| *kind == RecoverWithoutOrigin);
         }
         let mut schedule = schedule.into_iter().peekable();
         while schedule.peek().is_some() && !is_stopped.load(SeqCst) {

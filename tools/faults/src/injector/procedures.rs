@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
-use splitkey_checker::history::Event;
 use splitkey_harness::{Direction, Node, wait_until};
 
 use super::Injector;
@@ -34,8 +33,6 @@ impl Injector<'_, '_> {
         // This raises the catalog's format, unless the leader has.
         let admin_config = &self.machines.cluster.admin_config;
         (self.workload.administrator.lock()).confirm_next_version(self.workload, admin_config)?;
-        self.recorder
-            .record_event(Event::Upgrade(self.recorder.get_time()));
         Ok(())
     }
 
@@ -126,12 +123,7 @@ impl Injector<'_, '_> {
                 Ok(())
             })
         };
-        match machines.is_mixed() {
-            true => kill_origins(),
-            false => self
-                .workload
-                .run_during_long_downloads(random.random(), kill_origins),
-        }
+        (self.workload).run_during_long_downloads(random.random(), kill_origins)
     }
 
     /// Follows docs/replication.md, twice. After the first restart an origin runs no audit.

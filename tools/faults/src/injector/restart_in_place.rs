@@ -131,9 +131,7 @@ impl Injector<'_, '_> {
                 Ok(())
             })
         })?;
-        if !machines.is_mixed() {
-            (self.recorder).record_event(Event::HealthyRestarts { start_time });
-        }
+        (self.recorder).record_event(Event::HealthyRestarts { start_time });
 
         // An open descriptor would hide the deletion of its blob.
         origins.iter().try_for_each(Node::kill)?;

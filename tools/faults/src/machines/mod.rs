@@ -239,7 +239,6 @@ impl Machines {
                 .collect(),
             uplink_megabits_per_second: UPLINK_MEGABITS_PER_SECOND,
             prefix: None,
-            previous_release: self.previous_binary.is_some(),
         }
     }
 
@@ -355,8 +354,8 @@ impl Machines {
         } else {
             "origin"
         };
-        if subcommand == "origin" && previous_binary.is_none() {
-            // Between the sizes of the image and of the long file. Release 0.2.0 lacks the key.
+        if subcommand == "origin" {
+            // Between the sizes of the image and of the long file.
             node.set_config("tagging.min_takeover_size", "32MiB")?;
         }
         let libraries = format!(

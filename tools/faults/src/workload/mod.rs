@@ -70,18 +70,15 @@ pub struct Site {
     /// have existed. Their downloads must end first, because the origin share is measured last
     #[arg(long)]
     pub prefix: Option<String>,
-    /// Some nodes run release 0.2.0, at least at first
-    #[arg(long)]
-    pub previous_release: bool,
     /// One more edge, which need not serve after the faults.
     #[arg(skip)]
     pub revocable_edge: Option<SocketAddr>,
 }
 
 impl Site {
-    /// A takedown applies to the whole site, and release 0.2.0 may commit a repeated one twice.
+    /// A takedown applies to the whole site.
     fn allows_takedowns(&self) -> bool {
-        self.prefix.is_none() && !self.previous_release
+        self.prefix.is_none()
     }
 
     /// The absolute path on the site of `path`, which is relative to the prefix.
