@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod cluster;
 pub mod credentials;
 pub mod cuts;
 pub mod evidence;

@@ -9,11 +9,12 @@ use std::{
 use futures::future::join_all;
 use serde::Serialize;
 use splitkey_catalog::ClusterView;
-use splitkey_link::{Endpoint, fleet, rpc};
+use splitkey_link::{ClusterIdentity, Endpoint, fleet, rpc};
 use splitkey_tls::{CertificateSummary, KeyType};
 use tokio::time::timeout;
 
 use crate::{
+    cluster::{ClusterStanding, GetClusterStanding, serialize_identity},
     cuts::CutFinding,
     evidence::{
         ByteKind, Counts, DnsState, EdgeEvidence, EvidenceReport, GetEvidence, HistoryPoint,
@@ -40,6 +41,10 @@ pub struct SiteStatus {
     pub time: SystemTime,
     /// That of the most serious problem.
     pub severity: Severity,
+    /// `None` without a quorum, or while an origin runs release 0.4.0. If the origins belong to several
+    /// clusters, it is that of the one which replaces the others.
+    #[serde(serialize_with = "serialize_identity")]
+    pub identity: Option<ClusterIdentity>,
     /// `None` without a quorum, like `file_count` and `byte_count`.
     pub generation: Option<u64>,
     pub file_count: Option<u64>,
@@ -71,6 +76,9 @@ pub struct SiteStatus {
     /// `None` without a quorum.
     #[serde(skip)]
     pub(crate) cluster: Option<ClusterView>,
+    /// Those of the origins with a quorum, by name.
+    #[serde(skip)]
+    pub(crate) standings: BTreeMap<String, ClusterStanding>,
     #[serde(skip)]
     pub(crate) read_groups: BTreeMap<String, Vec<String>>,
     #[serde(skip)]
@@ -249,6 +257,7 @@ pub struct Reply {
     /// `None` if the origin is unreachable.
     pub latest_requests: Option<RequestSample>,
     pub disk_fault: Option<String>,
+    pub standing: ClusterStanding,
 }
 
 /// Asks `origins`, and any further members that they name, for their reports.
@@ -256,7 +265,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
     // Heartbeat ages are as of the replies, which a silent origin does not delay.
     let time = SystemTime::now();
     let fetch_report = |origin: Endpoint| async move {
-        let (report, evidence, health, history, latest_requests, disk_fault) = tokio::join!(
+        let (report, evidence, health, history, latest_requests, disk_fault, standing) = tokio::join!(
             timeout(REPORT_TIMEOUT, client.invoke(GetReport, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetEvidence, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetHealth, &origin, &())),
@@ -266,6 +275,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 client.invoke(GetLatestRequests, &origin, &())
             ),
             timeout(REPORT_TIMEOUT, client.invoke(GetDiskFault, &origin, &())),
+            timeout(
+                REPORT_TIMEOUT,
+                client.invoke(GetClusterStanding, &origin, &())
+            ),
         );
         let report = match report {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -279,6 +292,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             health: health.ok().and_then(Result::ok),
             latest_requests: latest_requests.ok().and_then(Result::ok),
             disk_fault: disk_fault.ok().and_then(Result::ok).flatten(),
+            standing: standing.ok().and_then(Result::ok).unwrap_or_default(),
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
     };
@@ -378,7 +392,21 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
     for reply in replies {
         history.merge_copy(&reply.history);
     }
+    let standings: BTreeMap<_, _> = (replies.iter())
+        .filter(|reply| (reply.report.as_ref()).is_ok_and(|report| report.catalog.is_ok()))
+        .map(|reply| (reply.origin.name.clone(), reply.standing.clone()))
+        .collect();
     let mut status = SiteStatus {
+        identity: (standings.values().filter_map(|standing| standing.identity)).reduce(
+            |first, second| {
+                if second.replaces(&first) {
+                    second
+                } else {
+                    first
+                }
+            },
+        ),
+        standings,
         time,
         severity: Severity::Ok,
         latest_generation: newest_health.and_then(|health| health.latest_generation.clone()),

@@ -99,6 +99,9 @@ impl SiteStatus {
     /// Returns the facts that are not problems, each with its label.
     pub fn list_notes(&self) -> Vec<(&'static str, String)> {
         let mut notes = Vec::new();
+        if let Some(identity) = &self.identity {
+            notes.push(("Identity", identity.to_string()));
+        }
         if let Some(latest) = &self.latest_generation {
             let text = format!(
                 "{}, {}, by {}: {}",

@@ -1,5 +1,6 @@
 //! What in a site's status needs an operator's attention, what it means and what to do.
 
+mod clusters;
 mod edges;
 mod origins;
 mod site;
@@ -101,6 +102,7 @@ pub enum Severity {
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
     NoQuorum,
+    ClusterRefused,
     NoEdge,
     CertificateExpired,
     DiskFault,
@@ -108,6 +110,7 @@ pub enum ProblemKind {
     NoEdgeInDns,
     Refusals,
     PublishingBlocked,
+    OtherCluster,
     NoRedundancy,
     OriginFailed,
     RegionDown,
@@ -132,6 +135,16 @@ impl ProblemKind {
                 Outage,
                 "New requests are refused, and publishing is stopped.",
                 "Start or reconnect the missing origins. If they are lost, `splitkey origins list` says how to recover.",
+            ),
+            Self::ClusterRefused => (
+                Degraded,
+                "Such an edge serves none of this cluster's content, and such a DNS server gets no list of edges from it.",
+                "If this cluster is meant to be the site, run `splitkey recover --accept-data-loss --replace-site`. Otherwise stop it.",
+            ),
+            Self::OtherCluster => (
+                Warning,
+                "A command may reach that origin, and change a cluster that is not the site.",
+                "Stop the origin, or delete it from `origins` in this configuration file.",
             ),
             Self::NoEdge => (
                 Outage,
@@ -240,6 +253,7 @@ impl ProblemKind {
 /// The most serious first. Problems with equal messages are adjacent.
 pub(crate) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
     let mut problems = site::list_problems(status);
+    problems.extend(clusters::list_problems(status));
     problems.extend(origins::list_problems(status));
     problems.extend(edges::list_problems(status));
     problems.sort_by_cached_key(|problem| {

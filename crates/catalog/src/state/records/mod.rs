@@ -5,6 +5,7 @@
 //! the upgrade gate then cover it. A field has its default value in a migrated catalog.
 
 mod authorization;
+mod cluster_identity;
 pub mod confirmations;
 pub mod date_leads;
 pub mod history_usage;
@@ -25,7 +26,7 @@ use std::{
 
 use placements::PlacementRecord;
 use serde::{Deserialize, Serialize};
-use splitkey_link::Placement;
+use splitkey_link::{ClusterIdentity, Placement};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -37,6 +38,7 @@ use super::{
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Records {
     // The cluster.
+    pub cluster_identity: Option<ClusterIdentity>,
     pub placements: placements::Placements,
     pub read_groups: ReadGroups,
     pub revoked_edges: Arc<BTreeSet<String>>,
@@ -97,6 +99,7 @@ pub enum ExtensionCommand {
     },
     /// Records that an origin is about to store an upload of these retained blobs.
     RecordRepeatedUploads(Vec<BlobRef>),
+    SetClusterIdentity(ClusterIdentity),
 }
 
 impl ExtensionCommand {
@@ -106,6 +109,7 @@ impl ExtensionCommand {
         match self {
             Self::AssignPlacement(..)
             | Self::PinPlacement(..)
+            | Self::SetClusterIdentity(_)
             | Self::RecordStoredBlobs { .. }
             | Self::RecordRepeatedUploads(_) => false,
             Self::Authorized { command, .. } => command.needs_prepare(),
@@ -136,6 +140,7 @@ impl CatalogState {
                 takedown_version,
             } => self.record_stored_blobs(&blobs, takedown_version),
             ExtensionCommand::RecordRepeatedUploads(blobs) => self.record_repeated_uploads(blobs),
+            ExtensionCommand::SetClusterIdentity(identity) => self.set_cluster_identity(identity),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),

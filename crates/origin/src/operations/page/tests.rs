@@ -137,6 +137,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
         Reply {
             latest_requests: None,
             disk_fault: None,
+            standing: Default::default(),
             origin: create_endpoint(index),
             health: Some(HealthReport::default()),
             history: Default::default(),
