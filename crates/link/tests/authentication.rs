@@ -105,6 +105,25 @@ async fn each_role_reaches_only_its_paths_and_protocols() -> Result<()> {
 }
 
 #[tokio::test]
+async fn only_a_peer_that_is_not_revoked_learns_that_a_route_is_unknown() -> Result<()> {
+    let authority = Authority::generate()?;
+    let origin = start_server(issue_credentials(&authority, Role::Origin, "server")?)?;
+    for (name, expected_status) in [
+        ("a", StatusCode::NOT_FOUND),
+        ("revoked", StatusCode::FORBIDDEN),
+    ] {
+        let credentials = issue_credentials(&authority, Role::Edge, name)?;
+        match call_origin(&credentials, &origin, "/undeclared").await {
+            Err(rpc::Error::Status { status, .. }) => assert_eq!(status, expected_status, "{name}"),
+            // The periodic check can close the connection first.
+            Err(_) if name == "revoked" => {}
+            result => panic!("{name}: {result:?}"),
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn wrong_role_name_or_authority_fails_the_handshake() -> Result<()> {
     let (authority, foreign_authority) = (Authority::generate()?, Authority::generate()?);
     let client = issue_credentials(&authority, Role::Edge, "client")?;

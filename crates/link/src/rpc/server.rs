@@ -364,15 +364,13 @@ impl RpcServer {
         body_length: u64,
     ) -> Result<(&Limits, OwnedSemaphorePermit), Rejection> {
         *connection.activity.request_time.lock() = Instant::now();
-        let (result, label) = match self.paths.at(path).map(|route| *route.value) {
-            Ok(index) => (
-                self.check_limits(connection, index, body_length),
-                &*self.entries[index].label,
-            ),
-            Err(_) => (
-                Err((StatusCode::NOT_FOUND, UNKNOWN_ROUTE_MESSAGE.into())),
-                UNDECLARED_LABEL,
-            ),
+        let index = self.paths.at(path).ok().map(|route| *route.value);
+        let label = index.map_or(UNDECLARED_LABEL, |index| &self.entries[index].label);
+        // A revoked peer gets 403 for every path, because 404 would tell it that this node lacks a route.
+        let result = match (self.check_revocation(&connection.peer), index) {
+            (Err(error), _) => Err((StatusCode::FORBIDDEN, error.to_string())),
+            (Ok(()), Some(index)) => self.check_limits(connection, index, body_length),
+            (Ok(()), None) => Err((StatusCode::NOT_FOUND, UNKNOWN_ROUTE_MESSAGE.into())),
         };
         result.inspect_err(|_| {
             let labels = [connection.peer.role.as_str(), label];
@@ -389,8 +387,6 @@ impl RpcServer {
     ) -> Result<(&Limits, OwnedSemaphorePermit), Rejection> {
         let (peer, Entry { roles, limits, .. }) = (&connection.peer, &self.entries[index]);
         let (limiter, permits) = &connection.account.routes[index];
-        (self.check_revocation(peer))
-            .map_err(|error| (StatusCode::FORBIDDEN, error.to_string()))?;
         if !roles.contains(&peer.role) {
             let message = format!("role {} may only request its own routes", peer.role);
             return Err((StatusCode::FORBIDDEN, message));
