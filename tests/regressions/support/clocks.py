@@ -1,31 +1,61 @@
-"""Adjustable wall clock for a node's process."""
+"""Adjustable clocks for a node's process."""
 
 import subprocess
 import sys
 
 CLOCK_LIBRARY_SOURCE = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/futex.h>
+#include <stdarg.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <time.h>
-#include <unistd.h>
 static volatile long *offset_seconds;
+static long (*real_syscall)(long, ...);
 __attribute__((constructor)) static void map_offset_file(void) {
     offset_seconds = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("CLOCK_OFFSET_FILE"), O_RDONLY), 0);
 }
+static long get_offset(clockid_t clock) {
+    int is_wall = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
+    int is_monotonic = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_BOOTTIME;
+    return offset_seconds && (is_wall || (is_monotonic && SHIFTS_MONOTONIC)) ? *offset_seconds : 0;
+}
+long syscall(long number, ...) {
+    long arguments[6];
+    va_list list;
+    va_start(list, number);
+    for (int index = 0; index < 6; index++) arguments[index] = va_arg(list, long);
+    va_end(list);
+    // Rust's timed waits pass a deadline of the shifted clock, which the kernel compares with the real one.
+    struct timespec deadline;
+    if (number == SYS_futex && ((int)arguments[1] & ~FUTEX_PRIVATE_FLAG) == FUTEX_WAIT_BITSET && arguments[3]) {
+        deadline = *(struct timespec *)arguments[3];
+        deadline.tv_sec -= get_offset(CLOCK_MONOTONIC);
+        if (deadline.tv_sec < 0) deadline.tv_sec = 0;
+        arguments[3] = (long)&deadline;
+    }
+    if (!real_syscall) real_syscall = dlsym(RTLD_NEXT, "syscall");
+    return real_syscall(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+}
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) && offset_seconds) time->tv_sec += *offset_seconds;
+    if (result == 0) time->tv_sec += get_offset(clock);
     return result;
 }
 """
 
 
 class AdjustableClock:
-    """Restarts `origins` with a preloaded library (needs cc) that adds an offset to their CLOCK_REALTIME only."""
+    """Restarts `origins` with a preloaded library (needs cc) that adds an offset to their wall clocks.
 
-    def __init__(self, cluster, origins):
+    With `shifts_monotonic`, it shifts their monotonic clocks too, so the offset may only grow. Unlike libfaketime,
+    the library takes no lock.
+    """
+
+    def __init__(self, cluster, origins, shifts_monotonic=False):
         self.offset_file, library, environment = (
             cluster.directory / "clock-offset",
             cluster.directory / "clock.so",
@@ -33,7 +63,10 @@ class AdjustableClock:
         )
         self.offset_file.write_bytes(bytes(8))
         subprocess.run(
-            ["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], input=CLOCK_LIBRARY_SOURCE, text=True, check=True
+            ["cc", f"-DSHIFTS_MONOTONIC={shifts_monotonic:d}", "-shared", "-fPIC", "-o", library, "-x", "c", "-"],
+            input=CLOCK_LIBRARY_SOURCE,
+            text=True,
+            check=True,
         )
         cluster.environment = self.environment = {
             **environment,
