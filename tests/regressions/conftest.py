@@ -8,7 +8,10 @@ import pytest
 from regressions.support.case import ARGUMENTS_VARIABLE
 from regressions.support.cluster import Cluster
 
-pytest_plugins = [f"regressions.runner.{'case_process' if ARGUMENTS_VARIABLE in os.environ else 'supervisor'}"]
+if ARGUMENTS_VARIABLE in os.environ:
+    pytest_plugins = ["regressions.runner.case_process"]
+else:
+    pytest_plugins = ["regressions.runner.supervisor", "regressions.runner.scheduling"]
 
 
 @dataclasses.dataclass(frozen=True)

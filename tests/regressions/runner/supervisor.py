@@ -34,7 +34,7 @@ ISOLATION_COMMAND = [
 UNUSED_PLUGINS = ["cacheprovider", "faulthandler", "logging", "threadexception", "unraisableexception", "warnings"]
 PYTEST_COMMAND = [
     *[sys.executable, "-u", "-m", "pytest", "--quiet", "--capture=no", "--tb=short", "-rN"],
-    *["--disable-plugin-autoload", *(f"-pno:{name}" for name in UNUSED_PLUGINS)],
+    *["--override-ini=addopts=", "--disable-plugin-autoload", *(f"-pno:{name}" for name in UNUSED_PLUGINS)],
 ]
 # With one of these variables set, pytest computes the full difference of large values in a failed assertion.
 CI_VARIABLES = ("CI", "BUILD_NUMBER")
