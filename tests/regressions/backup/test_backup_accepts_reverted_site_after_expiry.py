@@ -18,7 +18,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, KIB, Cluster, create_content, get_release_binary
-from regressions.support.commands import erase_origins, install_binary, run_checked, start_origins
+from regressions.support.commands import erase_origins, run_checked, start_origins, upgrade_stopped_site
 
 FILE_SIZE = 500 * KIB
 SETTINGS = ("retained_generations=1", "minimum_retention=0s", "audit_interval=1s")
@@ -51,7 +51,8 @@ def test_backup_accepts_reverted_site_after_expiry():
         for index in range(3):
             cluster.publish_files({"timestamp": b"%d" % index}, "--prefix", "/status")
         time.sleep(5)
-        install_binary(cluster, BINARY)
+        if "--old-backup" in ARGUMENTS:
+            upgrade_stopped_site(cluster, BINARY)
         result = cluster.run_command("backup", backup)
         has_content = any(backup.glob(f"blobs/??/*-{FILE_SIZE}"))
         if has_content and result.returncode == 0:

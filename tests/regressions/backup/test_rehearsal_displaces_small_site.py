@@ -17,7 +17,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL
 from regressions.support.cluster import BINARY, Cluster, get_release_binary, reserve_base_port
-from regressions.support.commands import delete_origin_entry, install_binary, run_checked
+from regressions.support.commands import delete_origin_entry, run_checked, upgrade_stopped_site
 from regressions.support.http_client import fetch_when_available
 from regressions.support.tcp_proxies import delay_origin_links
 
@@ -34,11 +34,7 @@ def test_rehearsal_displaces_small_site():
     with Cluster(origin_count=3 if "--three-origins" in ARGUMENTS else 2, binary=binary) as cluster:
         (member, *spares), (edge,) = cluster.origins, cluster.edges
         if "--upgrade" in ARGUMENTS:
-            install_binary(cluster, BINARY)
-            for origin in cluster.origins:
-                cluster.kill_node(origin)
-                cluster.start_node(origin)
-                cluster.wait_until_ready(origin)
+            upgrade_stopped_site(cluster, BINARY)
             time.sleep(10)  # The origins raise the catalog format.
         port, backup_directory = reserve_base_port(), cluster.directory / "backup"
         delay_origin_links(cluster, cluster.edges, port, 0)

@@ -4,7 +4,7 @@ Trigger: all origins restart together twice (for a sole origin, any two restarts
 `edges set`, backs the site up, loses all origins and restores.
 Expected: both commands work on the restored site; docs/backup.md tells the operator to repeat later changes of settings.
 Got: each attempt exits 1 with "another command has changed ... since this one began", and the backup's settings stay.
-With --upgrade, release 0.3.0 restores the site, which is then upgraded node by node.
+With --upgrade, release 0.3.0 restores the site, which is then stopped and upgraded.
 --control leaves out the backup and the restore.
 """
 
@@ -16,10 +16,10 @@ from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line, require_co
 from regressions.support.cluster import BINARY, Cluster, get_release_binary
 from regressions.support.commands import (
     crash_and_start_origins,
-    install_binary,
     restore_site,
     run_checked,
     run_settings_command,
+    upgrade_stopped_site,
 )
 from regressions.support.http_client import fetch_when_available
 
@@ -44,9 +44,7 @@ def test_restore_blocks_settings_and_placements():
             run_checked(cluster, "backup", cluster.directory / "backup")
             restore_site(cluster, cluster.directory / "backup")
         if IS_UPGRADE:
-            install_binary(cluster, BINARY)
-            for origin in cluster.origins:
-                run_checked(cluster, "restart", config=origin["config"])
+            upgrade_stopped_site(cluster, BINARY)
         for attempt in range(5):
             time.sleep(2)
             for index in range(10):

@@ -11,7 +11,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, log_line
 from regressions.support.cluster import BINARY, Cluster, get_release_binary, write_files
-from regressions.support.commands import install_binary, restore_site, run_checked
+from regressions.support.commands import restore_site, run_checked, upgrade_edges
 
 
 @pytest.mark.bug("L17")
@@ -21,7 +21,8 @@ def test_restore_of_old_backup_reuses_generation():
         cluster.publish_files({"Release": b"1", "leaked": b"leaked"})
         run_checked(cluster, "backup", backup_directory)
         lost_generation = cluster.publish_files({"Release": b"2"}).stdout.split()[1]
-        install_binary(cluster, BINARY)
+        cluster.kill_node(cluster.origins[0])
+        upgrade_edges(cluster, BINARY)
         restore_site(cluster, backup_directory, "--takedown", "/leaked")
         write_files(source, {"Release": b"3"})
         result = cluster.run_command("publish", source, "--if-generation", lost_generation)

@@ -11,7 +11,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL
 from regressions.support.cluster import BINARY, Cluster, get_release_binary, write_files
-from regressions.support.commands import erase_origins, install_binary, run_checked
+from regressions.support.commands import erase_origins, run_checked, upgrade_edges
 from regressions.support.http_client import fetch_when_available
 
 
@@ -21,7 +21,7 @@ def test_rollback_after_restore_serves_private_file():
         source_directory, backup_directory = cluster.directory / "source", cluster.directory / "backup"
         run_checked(cluster, "backup", backup_directory)
         erase_origins(cluster)
-        install_binary(cluster, BINARY)
+        upgrade_edges(cluster, BINARY)
         run_checked(cluster, "restore", backup_directory, config=cluster.origins[0]["config"])
         running_origins = cluster.origins[: 3 if IS_CONTROL else 2]
         for origin in running_origins:

@@ -4,7 +4,7 @@ Trigger: one origin of three is stopped for its upgrade. The others confirm a pu
 without them, and a newer tree is published. A job is then repeated with the lost number as its `--if-generation`.
 Expected: exit 3. Got: the newer tree has that number, so the job exits with 0 and replaces it.
 
---old-survivor also starts one of the lost origins again, with release 0.3.0 and an empty disk. It is upgraded if
+--old-survivor also starts one of the lost origins again, with release 0.4.0 and an empty disk. It is upgraded if
 `recover` asks for that.
 --control removes the lost origins before that publish, which raises the catalog format.
 """
@@ -17,7 +17,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL
 from regressions.support.cluster import BINARY, Cluster, get_release_binary, write_files
-from regressions.support.commands import install_binary, run_checked
+from regressions.support.commands import install_binary, run_checked, upgrade_edges
 
 
 @pytest.mark.bug("L44")
@@ -36,9 +36,10 @@ def test_forced_recovery_during_upgrade_reuses_generation():
             cluster.kill_node(origin)
         if "--old-survivor" in ARGUMENTS and not IS_CONTROL:
             shutil.rmtree(lost_origins[-1]["data_directory"])
+            install_binary(cluster, get_release_binary("SPLITKEY_0_4"))
             cluster.start_node(lost_origins[-1])
             lost_names.pop()
-        install_binary(cluster, BINARY)
+        upgrade_edges(cluster, BINARY)
         cluster.start_node(survivor)
         arguments, deadline = ("--without", ",".join(lost_names), "--accept-data-loss"), time.monotonic() + 60
         while (result := cluster.run_command("recover", *arguments)).returncode != 0 and time.monotonic() < deadline:

@@ -16,7 +16,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster, get_release_binary, write_files
-from regressions.support.commands import erase_origins, install_binary, run_checked, start_origins
+from regressions.support.commands import erase_origins, run_checked, start_origins, upgrade_edges
 
 
 @pytest.mark.bug("L54")
@@ -35,7 +35,7 @@ def test_recorded_loss_reuses_generation():
         start_origins(cluster)
         lost_generation = publish_release(b"version 1")
         erase_origins(cluster)
-        install_binary(cluster, BINARY)
+        upgrade_edges(cluster, BINARY)
         for origin in survivors:
             (cluster.directory / origin["name"]).rename(origin["data_directory"])
             cluster.start_node(origin)

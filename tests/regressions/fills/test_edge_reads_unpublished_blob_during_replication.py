@@ -8,7 +8,6 @@ Got: 200 with the content, because the pin of a transfer between origins counts 
 --control uses one origin, so nothing is replicated. Needs root and tc. All settings are defaults.
 """
 
-import collections
 import os
 import subprocess
 
@@ -17,8 +16,8 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content, write_files
+from regressions.support.fill_client import FillConnection
 from regressions.support.http_client import fetch_responses
-from regressions.support.mock_edge import send_edge_request
 from regressions.support.waiting import measure_wait_time
 
 
@@ -37,23 +36,19 @@ def test_edge_reads_unpublished_blob_during_replication():
             env=cluster.environment,
         )
         cluster.children.append(publish)
-        content, statuses = files["advisory-0.txt"], collections.Counter()
 
-        def is_readable():
-            responses = [
-                send_edge_request(
-                    origin,
-                    cluster.edges[0],
-                    "GET",
-                    f"/edge/segments/{blake3.blake3(content).hexdigest()}/{len(content)}/0",
-                )
-                for origin in cluster.origins
-            ]
-            statuses.update(status for status, _ in responses)
-            return any(content in body for _, body in responses)
+        def is_readable(content):
+            results = []
+            for origin in cluster.origins:
+                connection = FillConnection(cluster.edges[0], origin)
+                with connection.socket:
+                    connection.request_segments(blake3.blake3(content).digest(), len(content), [0])
+                    results.append(connection.is_response_content())
+            return any(results)
 
-        has_leaked = measure_wait_time(is_readable, 25, 0.1) is not None
+        has_leaked = measure_wait_time(lambda: is_readable(files["advisory-0.txt"]), 25, 0.1) is not None
+        require_condition(is_readable(b"hello\n"), "a published file is not readable")
         require_condition(publish.poll() is None, "the publish is still uploading")
         publish.kill()
         require_condition(fetch_responses(cluster, ["/advisory-0.txt"])[0][0] == 404, "the file was never published")
-        assert not has_leaked, f"the edge has read the unpublished file: {has_leaked}; statuses: {dict(statuses)}"
+        assert not has_leaked, f"the edge has read the unpublished file: {has_leaked}"

@@ -15,6 +15,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY
+from regressions.support.commands import upgrade_stopped_site
 from regressions.support.consensus import ConsensusCluster
 
 
@@ -26,13 +27,7 @@ def test_listing_keeps_date_at_upgrade():
         _, old_body, old_headers = cluster.fetch_path("/pool/")
         binaries = [os.path.abspath(os.environ["SPLITKEY_0_3"])] if "--through-0.3" in ARGUMENTS else []
         for binary in [*binaries, BINARY]:
-            if not IS_CONTROL:
-                cluster.program.unlink()
-                cluster.program.symlink_to(binary)
-            for node in cluster.origins + cluster.edges:
-                cluster.kill_node(node)
-                cluster.start_node(node)
-                cluster.wait_until_ready(node)
+            upgrade_stopped_site(cluster, cluster.program.resolve() if IS_CONTROL else binary)
             time.sleep(10)  # The leader starts catalog format 3 in the background.
         status, new_body, _ = cluster.fetch_until_answered("/pool/", 10)
         require_condition(status == 200, f"the listing has status {status}")

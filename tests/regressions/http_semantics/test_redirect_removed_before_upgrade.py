@@ -13,7 +13,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, MIB, Cluster, create_content
-from regressions.support.commands import apply_settings
+from regressions.support.commands import apply_settings, upgrade_stopped_site
 from regressions.support.programs import run_program
 from regressions.support.tcp_proxies import TruncatingProxy
 
@@ -41,12 +41,7 @@ def test_redirect_removed_before_upgrade():
             apply_settings(cluster, "# no settings\n")
 
         def upgrade_cluster():
-            cluster.program.unlink()
-            cluster.program.symlink_to(BINARY)
-            for node in cluster.origins + cluster.edges:
-                cluster.kill_node(node)
-                cluster.start_node(node)
-                cluster.wait_until_ready(node)
+            upgrade_stopped_site(cluster, BINARY)
             time.sleep(10)  # The leader starts catalog format 3 in the background.
 
         cluster.publish_files({"release-1/image.iso": old_content})

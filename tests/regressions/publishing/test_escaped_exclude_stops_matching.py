@@ -12,7 +12,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster, get_release_binary, write_files
-from regressions.support.commands import install_binary, run_checked
+from regressions.support.commands import run_checked, upgrade_stopped_site
 from regressions.support.http_client import fetch_path
 
 PATTERNS = ("staff only", "/c++") if IS_CONTROL else (r"staff\ only", r"/c\+\+")
@@ -32,7 +32,7 @@ def test_escaped_exclude_stops_matching():
         job = ("publish", source, "--delete", *(f"--exclude={pattern}" for pattern in PATTERNS))
         run_checked(cluster, *job)
         require_condition(fetch_statuses() == EXPECTED, "the patterns do not match under 0.3.0")
-        install_binary(cluster, BINARY)
+        upgrade_stopped_site(cluster, BINARY)
         result = cluster.run_command(*job)
         statuses = fetch_statuses()
     assert statuses == EXPECTED, f"the job exited with {result.returncode}; got {statuses}"

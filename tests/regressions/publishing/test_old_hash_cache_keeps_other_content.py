@@ -17,7 +17,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster, create_content, get_release_binary, write_files
-from regressions.support.commands import install_binary, run_checked
+from regressions.support.commands import run_checked, upgrade_stopped_site
 from regressions.support.http_client import fetch_path
 
 ARCHITECTURES = ("amd64", "arm64")
@@ -47,7 +47,7 @@ def test_old_hash_cache_keeps_other_content():
         run_checked(cluster, "publish", tree)
         require_condition(list_wrong_paths(), "release 0.3.0 published the right content")
 
-        install_binary(cluster, BINARY)
+        upgrade_stopped_site(cluster, BINARY)
         if IS_CONTROL:
             shutil.rmtree(cluster.environment["XDG_CACHE_HOME"])
         result = run_checked(cluster, "publish", tree)

@@ -1,9 +1,11 @@
 """PUB-18 (L59 during an upgrade): an archive with a busy one inside it loses every earlier generation.
 
-Trigger: one follower runs release 0.3.0. /debian is published, /debian/security 16 times, /fedora 17 times, /debian again,
+Trigger: one follower runs release 0.4.0. /debian is published, /debian/security 16 times, /fedora 17 times, /debian again,
 and /fedora 17 times. `minimum_retention` (1 s here, 48 h by default) passes after each step.
 Expected: some generation restores /debian as it was before its last publish. Got: none.
 --control upgrades every origin.
+
+The bug was found with an earlier release in the place of 0.4.0.
 """
 
 import re
@@ -19,7 +21,7 @@ from regressions.support.consensus import ConsensusCluster
 
 @pytest.mark.bug("L67")
 def test_mixed_cluster_forgets_outer_archive():
-    old_binary = get_release_binary("SPLITKEY_0_3")
+    old_binary = get_release_binary("SPLITKEY_0_4")
     with ConsensusCluster(3, 1, origin_settings=["publishing.minimum_retention=1s"], binary=old_binary) as cluster:
 
         def publish_releases(prefix, versions):

@@ -14,7 +14,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster, get_release_binary
-from regressions.support.commands import crash_and_start_origins, install_binary
+from regressions.support.commands import upgrade_stopped_site
 
 
 @pytest.mark.bug("L65")
@@ -40,8 +40,7 @@ def test_narrowed_generations_expire_outer_history():
         generations = [publish_release("/debian", "good")]
         generations += [publish_release("/debian/security", version) for version in range(15)]
         publish_other_archive(0)
-        install_binary(cluster, BINARY)
-        crash_and_start_origins(cluster)
+        upgrade_stopped_site(cluster, BINARY)
         time.sleep(2)
         require_condition(count_readable_generations(), "no generation holds /debian after the upgrade")
         publish_release("/debian", "bad")

@@ -10,7 +10,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster, get_release_binary, write_files
-from regressions.support.commands import get_generation, install_binary, run_checked, run_logged
+from regressions.support.commands import get_generation, run_checked, run_logged, upgrade_stopped_site
 from regressions.support.http_client import get_response_status
 
 IS_UPGRADE = "--upgrade" in ARGUMENTS
@@ -30,11 +30,7 @@ def test_rollback_restores_private_file():
             get_response_status(cluster, "/debian/signing.key") == 404, "the publish did not withdraw the file"
         )
         if IS_UPGRADE:
-            install_binary(cluster, BINARY)
-            for node in cluster.origins + cluster.edges:
-                cluster.kill_node(node)
-                cluster.start_node(node)
-                cluster.wait_until_ready(node)
+            upgrade_stopped_site(cluster, BINARY)
         write_files(source_directory, {"Packages": b"bad"})
         run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
         result = run_logged(cluster, "rollback", generation + IS_CONTROL, "--prefix", "/debian")

@@ -260,7 +260,6 @@ def find_serving_origin(cluster):
 
 
 def kill_successor(cluster, origin, replaced_pids):
-    # `splitkey hold-lock` is in the origin's session until it has started.
     measure_wait_time(lambda: len(set(cluster.list_pids(origin)) - set(replaced_pids)) == 1, 60, interval=0.02)
     for pid in set(cluster.list_pids(origin)) - set(replaced_pids):
         os.kill(pid, signal.SIGKILL)

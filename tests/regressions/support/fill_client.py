@@ -7,6 +7,8 @@ from pathlib import Path
 from regressions.support.cluster import KIB, MIB
 from regressions.support.traffic import get_link_port
 
+STATUS_KIND = 255
+
 
 def encode_integer(value):
     return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_integer(value >> 7)
@@ -55,3 +57,7 @@ class FillConnection:
             messages.append(bytes([len(message)]) + message)
         self.session.write(b"".join(messages))
         self.socket.sendall(self.output.read())
+
+    def is_response_content(self):
+        """Reads the first response's header, which is not encrypted. Returns False if it announces a status."""
+        return self.socket.recv(8, socket.MSG_WAITALL)[4] != STATUS_KIND

@@ -12,7 +12,11 @@ from blake3 import blake3
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line
 from regressions.support.cluster import BINARY, Cluster, get_release_binary
-from regressions.support.commands import crash_and_start_origins, erase_origins, install_binary, run_checked
+from regressions.support.commands import (
+    erase_origins,
+    run_checked,
+    upgrade_stopped_site,
+)
 
 
 @pytest.mark.bug("B46", xfail=True, strict=False)
@@ -28,11 +32,14 @@ def test_earlier_lift_is_not_recorded():
         options = [f"--lift={blake3(content).hexdigest()}" for content in files.values()]
         for arguments in [[option] for option in options] if IS_CONTROL else [options]:
             run_checked(cluster, "takedown", *arguments)
-        install_binary(cluster, BINARY)
+        results = {}
+        if is_early_backup:
+            # Release 0.3.0 writes the backup, but reports the lifted file as lost.
+            cluster.run_command("backup", cluster.directory / "backup")
+        upgrade_stopped_site(cluster, BINARY)
         if not is_early_backup:
-            crash_and_start_origins(cluster)
             time.sleep(3)
-        results = {"backup": cluster.run_command("backup", cluster.directory / "backup")}
+            results["backup"] = cluster.run_command("backup", cluster.directory / "backup")
         erase_origins(cluster)
         config = cluster.origins[0]["config"]
         results["restore"] = cluster.run_command("restore", cluster.directory / "backup", config=config)

@@ -1,9 +1,11 @@
-"""AVL-1, EXC-21 (H92): a takedown after an upgrade in place must not cut a download whose 0.3.0 edge has all tags.
+"""AVL-1, EXC-21 (H92): a takedown after an upgrade in place must not cut a download whose 0.4.0 edge has all tags.
 
-Trigger: the only origin is upgraded from release 0.3.0. The edge, which has all of a download's tags but not its
+Trigger: the only origin is upgraded from release 0.4.0. The edge, which has all of a download's tags but not its
 content, leaves the replaced process, which exits. The file is then taken down.
-Expected, as in release 0.3.0: the download finishes. The content is then deleted.
---restart upgrades the origin before the download, too. --control takes nothing down. Needs `$SPLITKEY_0_3`.
+Expected: the download finishes. The content is then deleted.
+--restart upgrades the origin before the download, too. --control takes nothing down. Needs `$SPLITKEY_0_4`.
+
+The bug was found with an earlier release in the place of 0.4.0.
 """
 
 import os
@@ -25,7 +27,7 @@ from regressions.support.waiting import measure_wait_time
 def test_takedown_cuts_fully_tagged_download():
     content = create_content(1, MIB) * 200
 
-    with Cluster(binary=Path(os.environ["SPLITKEY_0_3"]).resolve()) as cluster:
+    with Cluster(binary=Path(os.environ["SPLITKEY_0_4"]).resolve()) as cluster:
         (origin,), (edge,) = cluster.origins, cluster.edges
         cluster.publish_files({"image": content})
         cluster.program.unlink()

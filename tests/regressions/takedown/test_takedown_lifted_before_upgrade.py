@@ -16,7 +16,11 @@ from blake3 import blake3
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line
 from regressions.support.cluster import BINARY, Cluster, get_release_binary
-from regressions.support.commands import crash_and_start_origins, erase_origins, install_binary, run_checked
+from regressions.support.commands import (
+    erase_origins,
+    run_checked,
+    upgrade_stopped_site,
+)
 
 CONTENT = b"disputed"
 
@@ -35,8 +39,7 @@ def test_takedown_lifted_before_upgrade():
         cluster.publish_files({"disputed": CONTENT})
         if not IS_CONTROL:
             take_down_and_lift()
-        install_binary(cluster, BINARY)
-        crash_and_start_origins(cluster)
+        upgrade_stopped_site(cluster, BINARY)
         time.sleep(3)
         if IS_CONTROL:
             take_down_and_lift()
