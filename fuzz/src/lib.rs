@@ -3,9 +3,11 @@
 
 mod catalog_snapshot;
 mod cidr_map;
+mod client_rules;
 mod frames;
 mod http_request;
 mod manifest;
+mod network_list;
 mod verified_stream;
 
 pub struct Target {
@@ -24,8 +26,7 @@ macro_rules! list_targets {
     };
 }
 
-pub static TARGETS: [Target; 6] =
-    list_targets!(catalog_snapshot cidr_map frames http_request manifest verified_stream);
+pub static TARGETS: [Target; 8] = list_targets!(catalog_snapshot cidr_map client_rules frames http_request manifest network_list verified_stream);
 
 #[test]
 fn targets_hold_on_mutations_of_their_seeds() {

@@ -13,7 +13,7 @@ pub(crate) const ABSENT: &str = "-";
 pub(crate) const MAX_LISTED_NAME_COUNT: usize = 8;
 
 /// `noun` is singular, and has a regular plural.
-pub(crate) fn format_count(count: u64, noun: &str) -> String {
+pub fn format_count(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 

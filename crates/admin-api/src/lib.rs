@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod clients;
 pub mod cluster;
 pub mod credentials;
 pub mod cuts;
@@ -14,6 +15,7 @@ pub mod pack;
 pub mod problems;
 pub mod publishing;
 pub mod report;
+pub mod rules;
 pub mod settings;
 pub mod status;
 pub mod summary;

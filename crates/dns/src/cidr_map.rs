@@ -6,9 +6,9 @@ use std::{
     str::FromStr,
 };
 
-use anyhow::{Context, bail, ensure};
-use ipnet::IpNet;
+use anyhow::{Context, ensure};
 use splitkey_link::validate_name;
+use splitkey_network::{IpNet, Row, visit_rows};
 
 #[derive(Debug, Default, PartialEq)]
 pub struct CidrMap {
@@ -37,30 +37,10 @@ impl CidrMap {
             .map(String::as_str)
     }
 
-    fn add_line(&mut self, line: &str) -> anyhow::Result<()> {
-        let content = line.split_once('#').map_or(line, |(content, _)| content);
-        let is_separator =
-            |character: char| character.is_whitespace() || ",;\"\u{feff}".contains(character);
-        let fields: Vec<_> = content
-            .split(is_separator)
-            .filter(|field| !field.is_empty())
-            .collect();
-        let (network, region) = match fields[..] {
-            [] => return Ok(()),
-            [network, region] => (network, region.to_ascii_lowercase()),
-            _ => bail!(
-                "expected a network and a region, found {:?}",
-                content.trim()
-            ),
-        };
-        let network = network.parse::<IpNet>().or_else(|_| network.parse::<IpAddr>().map(IpNet::from)).ok()
-            .with_context(|| format!("{network:?} is not a network such as 192.0.2.0/24; start a heading or comment with #"))?;
-        ensure!(
-            network == network.trunc(),
-            "{network} has host bits set: write {} or {}",
-            network.trunc(),
-            network.addr()
-        );
+    fn add_row(&mut self, row: &Row) -> anyhow::Result<()> {
+        let network = row.network;
+        let region = (row.get_value("region").map(str::to_ascii_lowercase))
+            .with_context(|| format!("expected a network and a region, found only {network}"))?;
         validate_name(&region)?;
         let known_region = self
             .regions
@@ -80,10 +60,7 @@ impl FromStr for CidrMap {
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let mut map = Self::default();
-        for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
-            map.add_line(line)
-                .with_context(|| format!("line {}", index + 1))?;
-        }
+        visit_rows(text, |row| map.add_row(row))?;
         Ok(map)
     }
 }
@@ -105,6 +82,12 @@ mod tests {
     #[test]
     fn spreadsheet_and_editor_formats_equal_the_clean_map() {
         let text = "\u{feff}# offices\r\n\"192.0.2.0/24\",\"East\"\r\n,,\r\n\t192.0.2.7/32;west; # lab\r2001:DB8::/32\u{a0}north";
+        assert_eq!(text.parse::<CidrMap>().unwrap(), CLEAN_MAP.parse().unwrap());
+    }
+
+    #[test]
+    fn heading_and_extra_columns_equal_the_clean_map() {
+        let text = "Offices\nNetwork,Owner,Region\n192.0.2.0/24,\"A, B\",east\n192.0.2.7,,west\n2001:db8::/32,C,north,D";
         assert_eq!(text.parse::<CidrMap>().unwrap(), CLEAN_MAP.parse().unwrap());
     }
 

@@ -112,7 +112,7 @@ impl Locator {
 }
 
 fn read_cidr_map(path: &Path) -> anyhow::Result<CidrMap> {
-    let map: CidrMap = std::fs::read_to_string(path)?.parse()?;
+    let map: CidrMap = splitkey_network::read_list_file(path)?.parse()?;
     ensure!(!map.is_empty(), "the file holds no network");
     Ok(map)
 }

@@ -5,6 +5,7 @@
 
 mod address_cache;
 mod authority;
+pub mod blocks;
 mod capacity;
 pub mod cluster_follower;
 mod cluster_identity;

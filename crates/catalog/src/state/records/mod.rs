@@ -5,6 +5,7 @@
 //! the upgrade gate then cover it. A field has its default value in a migrated catalog.
 
 mod authorization;
+pub mod clients;
 mod cluster_identity;
 pub mod confirmations;
 pub mod date_leads;
@@ -48,6 +49,7 @@ pub(super) struct Records {
     // Responses.
     pub settings: site_settings::Settings,
     pub accurate_dates: date_leads::AccurateDates,
+    pub clients: clients::Clients,
 
     // Blobs.
     /// See [`CatalogState::get_durability_epoch`].
@@ -100,6 +102,9 @@ pub enum ExtensionCommand {
     /// Records that an origin is about to store an upload of these retained blobs.
     RecordRepeatedUploads(Vec<BlobRef>),
     SetClusterIdentity(ClusterIdentity),
+    /// Takes TOML that the proposer has validated.
+    SetClientRules(Arc<str>),
+    ChangeBlocks(splitkey_network::BlockChange),
 }
 
 impl ExtensionCommand {
@@ -112,6 +117,9 @@ impl ExtensionCommand {
             | Self::SetClusterIdentity(_)
             | Self::RecordStoredBlobs { .. }
             | Self::RecordRepeatedUploads(_) => false,
+            // Edges and origins follow the blocks without a barrier.
+            Self::ChangeBlocks(_) => false,
+            Self::SetClientRules(_) => true,
             Self::Authorized { command, .. } => command.needs_prepare(),
             Self::Ordered(ordered) => {
                 (ordered.command.as_deref()).is_some_and(Command::needs_prepare)
@@ -141,6 +149,8 @@ impl CatalogState {
             } => self.record_stored_blobs(&blobs, takedown_version),
             ExtensionCommand::RecordRepeatedUploads(blobs) => self.record_repeated_uploads(blobs),
             ExtensionCommand::SetClusterIdentity(identity) => self.set_cluster_identity(identity),
+            ExtensionCommand::SetClientRules(text) => self.set_client_rules(text),
+            ExtensionCommand::ChangeBlocks(change) => self.change_blocks(change),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),
