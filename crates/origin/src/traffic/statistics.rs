@@ -38,8 +38,9 @@ impl Resolution {
     }
 }
 
+const RESOLUTION_COUNT: usize = 4;
 /// At most 53 intervals.
-const RESOLUTIONS: [Resolution; 4] = [
+const RESOLUTIONS: [Resolution; RESOLUTION_COUNT] = [
     Resolution::new(10, Duration::from_mins(1)),
     Resolution::new(300, Duration::from_hours(1)),
     Resolution::new(3600, Duration::from_hours(24)),
@@ -61,7 +62,7 @@ struct History {
     workers: Mutex<Vec<WorkerSummaries>>,
     interval_end_signal: Notify,
     /// For each of [`RESOLUTIONS`], by the interval's first second.
-    intervals: Mutex<[BTreeMap<u64, TrafficSummary>; RESOLUTIONS.len()]>,
+    intervals: Mutex<[BTreeMap<u64, TrafficSummary>; RESOLUTION_COUNT]>,
 }
 
 impl Statistics {
