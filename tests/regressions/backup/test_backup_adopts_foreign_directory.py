@@ -8,16 +8,15 @@ Expected: a refusal, as `export`, `init` and `enroll` give. Got: exit 0, and the
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import write_files
 
 
 @pytest.mark.bug("L28")
-def test_backup_adopts_foreign_directory():
-    with Cluster() as cluster:
-        directory = cluster.directory / "backups"
-        write_files(directory, {"blobs/staging/upload": b"other data", "notes.txt": b"notes"})
-        exit_code = cluster.run_command("backup", directory / "mirror" if IS_CONTROL else directory).returncode
-        has_file = (directory / "blobs/staging/upload").exists()
+def test_backup_adopts_foreign_directory(cluster):
+    directory = cluster.directory / "backups"
+    write_files(directory, {"blobs/staging/upload": b"other data", "notes.txt": b"notes"})
+    exit_code = cluster.run_command("backup", directory / "mirror" if IS_CONTROL else directory).returncode
+    has_file = (directory / "blobs/staging/upload").exists()
     assert has_file, (
         f"`backup` exited with {exit_code}; the other program's file is {'intact' if has_file else 'deleted'}"
     )

@@ -7,24 +7,22 @@ It is the same site with the same CA, so a fix of L10 that compares only a site 
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.commands import restore_site, run_checked
 from regressions.support.http_client import fetch_when_available
 
 
 @pytest.mark.bug("L30")
-def test_backup_after_older_restore_erases_newer():
-    with Cluster() as cluster:
-        directory, snapshot_directory = cluster.directory / "backup", cluster.directory / "snapshot"
-        run_checked(cluster, "backup", snapshot_directory)
-        cluster.publish_files({"only-copy": b"newer"})
-        run_checked(cluster, "backup", directory)
-        restore_site(cluster, snapshot_directory)
-        if not IS_CONTROL:
-            cluster.publish_files({"other": b"other"})
-        exit_code = cluster.run_command("backup", directory).returncode
-        restore_site(cluster, directory)
-        status = fetch_when_available(cluster, "/only-copy")[0]
+def test_backup_after_older_restore_erases_newer(cluster):
+    directory, snapshot_directory = cluster.directory / "backup", cluster.directory / "snapshot"
+    run_checked(cluster, "backup", snapshot_directory)
+    cluster.publish_files({"only-copy": b"newer"})
+    run_checked(cluster, "backup", directory)
+    restore_site(cluster, snapshot_directory)
+    if not IS_CONTROL:
+        cluster.publish_files({"other": b"other"})
+    exit_code = cluster.run_command("backup", directory).returncode
+    restore_site(cluster, directory)
+    status = fetch_when_available(cluster, "/only-copy")[0]
     assert status == 200, (
         f"`backup` exited with {exit_code}; restored from that directory, the newer file has status {status}"
     )

@@ -1,6 +1,6 @@
 """BAK-3: `backup` omits files that a majority of the origins has, and reports them as "on no origin".
 
-Trigger: one of three origins has a full disk (a tmpfs in this script's own mount namespace, so it needs root), and one
+Trigger: one of three origins has a full disk (a tmpfs in this test's own mount namespace, so it needs root), and one
 file is lost on all origins. The short `audit_interval` only lets every origin notice that loss first.
 Expected: `backup` saves everything but that file.
 Got: if it asks the full origin which files are lost, it skips every remaining file that this one origin could not store.

@@ -4,7 +4,7 @@ NFS, CIFS and FUSE file systems buffer writes, and report ENOSPC or EDQUOT from 
 Trigger: the output is on a FUSE file system that behaves so, with 1 MiB of quota for a 4 MiB file.
 Expected: a nonzero exit code, as from cp. Got: exit 0, "exported 2 files", and under 1 MiB of image.iso, with the right date.
 
---control has enough quota. Needs root, /dev/fuse, `unshare`, a C compiler and libfuse3-dev.
+--control has enough quota. Needs root, /dev/fuse, a C compiler and libfuse3-dev.
 """
 
 import subprocess
@@ -12,7 +12,7 @@ import subprocess
 import pytest
 
 from regressions.support.case import IS_CONTROL, log_line, require_condition
-from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.cluster import MIB, create_content
 from regressions.support.commands import run_logged
 from regressions.support.programs import run_program
 from regressions.support.waiting import wait_until
@@ -60,41 +60,38 @@ int main(int argc, char **argv) {
 
 
 @pytest.mark.bug("W3")
-def test_export_ignores_write_error_at_close():
-    with Cluster() as cluster:
-        content = create_content(1, 4 * MIB)
-        cluster.publish_files({"image.iso": content})
-        backing_directory, mount_point, program = (
-            cluster.directory / name for name in ("backing", "mount", "quota_fs")
-        )
-        backing_directory.mkdir(), mount_point.mkdir()
-        subprocess.run(
-            [
-                "cc",
-                "-D_FILE_OFFSET_BITS=64",
-                f"-DQUOTA={(64 if IS_CONTROL else 1) * MIB}",
-                "-x",
-                "c",
-                "-",
-                "-lfuse3",
-                "-o",
-                program,
-            ],
-            input=FILE_SYSTEM_SOURCE,
-            text=True,
-            check=True,
-        )
-        (cluster.directory / "local.iso").write_bytes(content)
-        file_system = subprocess.Popen([program, "-f", "-s", mount_point], cwd=backing_directory)
-        try:
-            require_condition(wait_until(mount_point.is_mount, 5), "the FUSE file system did not mount")
-            log_line("cp: exit", run_program("cp", cluster.directory / "local.iso", mount_point / "cp.iso").returncode)
-            result = run_logged(cluster, "export", mount_point)
-        finally:
-            file_system.terminate()
-            file_system.wait()
-        exported_path = backing_directory / "image.iso"
-        exported = exported_path.read_bytes() if exported_path.exists() else b""
+def test_export_ignores_write_error_at_close(cluster):
+    content = create_content(1, 4 * MIB)
+    cluster.publish_files({"image.iso": content})
+    backing_directory, mount_point, program = (cluster.directory / name for name in ("backing", "mount", "quota_fs"))
+    backing_directory.mkdir(), mount_point.mkdir()
+    subprocess.run(
+        [
+            "cc",
+            "-D_FILE_OFFSET_BITS=64",
+            f"-DQUOTA={(64 if IS_CONTROL else 1) * MIB}",
+            "-x",
+            "c",
+            "-",
+            "-lfuse3",
+            "-o",
+            program,
+        ],
+        input=FILE_SYSTEM_SOURCE,
+        text=True,
+        check=True,
+    )
+    (cluster.directory / "local.iso").write_bytes(content)
+    file_system = subprocess.Popen([program, "-f", "-s", mount_point], cwd=backing_directory)
+    try:
+        require_condition(wait_until(mount_point.is_mount, 5), "the FUSE file system did not mount")
+        log_line("cp: exit", run_program("cp", cluster.directory / "local.iso", mount_point / "cp.iso").returncode)
+        result = run_logged(cluster, "export", mount_point)
+    finally:
+        file_system.terminate()
+        file_system.wait()
+    exported_path = backing_directory / "image.iso"
+    exported = exported_path.read_bytes() if exported_path.exists() else b""
     assert exported == content or (result.returncode != 0 and not IS_CONTROL), (
         f"export exited {result.returncode}; image.iso has {len(exported)} of {len(content)} bytes"
     )

@@ -10,7 +10,6 @@ import http.client
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 
 FIELDS = [
     ("User-Agent", "Apt-Cacher-NG/3.7.4"),
@@ -23,12 +22,11 @@ FIELDS = [
 
 
 @pytest.mark.bug("B27")
-def test_apt_cacher_gets_no_length():
-    with Cluster() as cluster:
-        connection = http.client.HTTPSConnection("localhost", cluster.edges[0]["port"], context=cluster.tls_context)
-        connection.putrequest("GET", "/hello.txt", skip_host=True, skip_accept_encoding=True)
-        for name, value in sorted(FIELDS, key=lambda field: IS_CONTROL and field[0] != "Host"):
-            connection.putheader(name, value)
-        connection.endheaders()
-        length = connection.getresponse().getheader("Content-Length")
+def test_apt_cacher_gets_no_length(cluster):
+    connection = http.client.HTTPSConnection("localhost", cluster.edges[0]["port"], context=cluster.tls_context)
+    connection.putrequest("GET", "/hello.txt", skip_host=True, skip_accept_encoding=True)
+    for name, value in sorted(FIELDS, key=lambda field: IS_CONTROL and field[0] != "Host"):
+        connection.putheader(name, value)
+    connection.endheaders()
+    length = connection.getresponse().getheader("Content-Length")
     assert length == "6", f"Content-Length is {length}"

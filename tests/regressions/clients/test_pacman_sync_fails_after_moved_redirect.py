@@ -15,7 +15,6 @@ import tarfile
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster
 from regressions.support.commands import apply_settings
 from regressions.support.programs import run_program
 
@@ -31,35 +30,34 @@ def create_database(version):
 
 
 @pytest.mark.bug("W5")
-def test_pacman_sync_fails_after_moved_redirect():
-    with Cluster() as cluster:
-        directory = cluster.directory / "pacman"
-        (directory / "gnupg").mkdir(parents=True, mode=0o700)
-        # This SigLevel is the one in Arch Linux's stock pacman.conf.
-        (directory / "pacman.conf").write_text(
-            f"[options]\nSigLevel = Required DatabaseOptional\n[core]\nServer = https://localhost:{cluster.edges[0]['port']}/arch\n"
-        )
+def test_pacman_sync_fails_after_moved_redirect(cluster):
+    directory = cluster.directory / "pacman"
+    (directory / "gnupg").mkdir(parents=True, mode=0o700)
+    # This SigLevel is the one in Arch Linux's stock pacman.conf.
+    (directory / "pacman.conf").write_text(
+        f"[options]\nSigLevel = Required DatabaseOptional\n[core]\nServer = https://localhost:{cluster.edges[0]['port']}/arch\n"
+    )
 
-        def run_pacman(operation):
-            script = 'mount --bind "$0" /etc/ssl/certs/ca-certificates.crt && exec pacman "$1" --config pacman.conf --dbpath . --logfile log --gpgdir gnupg'
-            result = run_program("unshare", "-m", "sh", "-c", script, cluster.ca_certificate, operation, cwd=directory)
-            print(f"pacman {operation}: exit {result.returncode}\n{result.output}")
-            return result
+    def run_pacman(operation):
+        script = 'mount --bind "$0" /etc/ssl/certs/ca-certificates.crt && exec pacman "$1" --config pacman.conf --dbpath . --logfile log --gpgdir gnupg'
+        result = run_program("unshare", "-m", "sh", "-c", script, cluster.ca_certificate, operation, cwd=directory)
+        print(f"pacman {operation}: exit {result.returncode}\n{result.output}")
+        return result
 
-        def set_redirect(target):
-            apply_settings(cluster, f'[[location]]\nprefix = "/arch"\nredirect = "{target}"\nredirect_status = 302\n')
+    def set_redirect(target):
+        apply_settings(cluster, f'[[location]]\nprefix = "/arch"\nredirect = "{target}"\nredirect_status = 302\n')
 
-        cluster.publish_files({"snapshot-1/core.db": create_database("1-1")})
-        set_redirect("/snapshot-1")
-        require_condition(run_pacman("-Sy").returncode == 0, "the first synchronization failed")
-        second_database = create_database("2-1")
-        cluster.publish_files({f"snapshot-{1 if IS_CONTROL else 2}/core.db": second_database})
-        if not IS_CONTROL:
-            set_redirect("/snapshot-2")
-        exit_codes = [run_pacman("-Sy").returncode for _ in range(3)]
-        packages = run_pacman("-Sl")
-        signature_path = directory / "sync/core.db.sig"
-        is_signature_database = signature_path.exists() and signature_path.read_bytes() == second_database
+    cluster.publish_files({"snapshot-1/core.db": create_database("1-1")})
+    set_redirect("/snapshot-1")
+    require_condition(run_pacman("-Sy").returncode == 0, "the first synchronization failed")
+    second_database = create_database("2-1")
+    cluster.publish_files({f"snapshot-{1 if IS_CONTROL else 2}/core.db": second_database})
+    if not IS_CONTROL:
+        set_redirect("/snapshot-2")
+    exit_codes = [run_pacman("-Sy").returncode for _ in range(3)]
+    packages = run_pacman("-Sl")
+    signature_path = directory / "sync/core.db.sig"
+    is_signature_database = signature_path.exists() and signature_path.read_bytes() == second_database
     assert exit_codes == [0, 0, 0] and "hello 2-1" in packages.output and not is_signature_database, (
         f"pacman -Sy exit codes {exit_codes}; the unpublished core.db.sig holds the bytes of core.db: {is_signature_database}"
     )

@@ -12,7 +12,7 @@ import tarfile
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.cluster import MIB, create_content
 from regressions.support.programs import run_program
 from regressions.support.tcp_proxies import TruncatingProxy
 
@@ -28,34 +28,31 @@ def create_package(content):
 
 
 @pytest.mark.bug("W11")
-def test_pacman_url_install_joins_versions():
-    with Cluster() as cluster:
-        root, proxy = cluster.directory / "root", TruncatingProxy(cluster.edges[0]["port"])
-        (root / "cache").mkdir(parents=True)
-        (root / "pacman.conf").write_text("[options]\nSigLevel = Never\n")
+def test_pacman_url_install_joins_versions(cluster):
+    root, proxy = cluster.directory / "root", TruncatingProxy(cluster.edges[0]["port"])
+    (root / "cache").mkdir(parents=True)
+    (root / "pacman.conf").write_text("[options]\nSigLevel = Never\n")
 
-        def install_package():
-            script = (
-                'mount --bind "$0" /etc/ssl/certs/ca-certificates.crt && exec pacman -U "$1" --noconfirm '
-                '--config pacman.conf --root . --dbpath . --cachedir "$PWD/cache" --logfile log'
-            )
-            url = f"https://localhost:{proxy.port}/demo.pkg.tar"
-            result = run_program("unshare", "-m", "sh", "-c", script, cluster.ca_certificate, url, cwd=root)
-            print(result.output)
-            return result.returncode
-
-        cluster.publish_files({"demo.pkg.tar": create_package(create_content(1, 4 * MIB))})
-        proxy.schedule_cuts(MIB)
-        require_condition(
-            install_package() != 0 and any(root.glob("cache/*.part")), "the first run left no partial file"
+    def install_package():
+        script = (
+            'mount --bind "$0" /etc/ssl/certs/ca-certificates.crt && exec pacman -U "$1" --noconfirm '
+            '--config pacman.conf --root . --dbpath . --cachedir "$PWD/cache" --logfile log'
         )
-        expected = create_content(1 if IS_CONTROL else 2, 4 * MIB)
-        cluster.publish_files({"demo.pkg.tar": create_package(expected)})
-        exit_codes = [install_package()]
-        if exit_codes != [0] and not IS_CONTROL:
-            for path in root.glob("cache/*.part"):
-                print(f"removing {path.name}")
-                path.unlink()
-            exit_codes.append(install_package())
-        is_expected = exit_codes[-1] == 0 and (root / "data").read_bytes() == expected
+        url = f"https://localhost:{proxy.port}/demo.pkg.tar"
+        result = run_program("unshare", "-m", "sh", "-c", script, cluster.ca_certificate, url, cwd=root)
+        print(result.output)
+        return result.returncode
+
+    cluster.publish_files({"demo.pkg.tar": create_package(create_content(1, 4 * MIB))})
+    proxy.schedule_cuts(MIB)
+    require_condition(install_package() != 0 and any(root.glob("cache/*.part")), "the first run left no partial file")
+    expected = create_content(1 if IS_CONTROL else 2, 4 * MIB)
+    cluster.publish_files({"demo.pkg.tar": create_package(expected)})
+    exit_codes = [install_package()]
+    if exit_codes != [0] and not IS_CONTROL:
+        for path in root.glob("cache/*.part"):
+            print(f"removing {path.name}")
+            path.unlink()
+        exit_codes.append(install_package())
+    is_expected = exit_codes[-1] == 0 and (root / "data").read_bytes() == expected
     assert is_expected, f"pacman exited {exit_codes}; the installed file is the current one: {is_expected}"

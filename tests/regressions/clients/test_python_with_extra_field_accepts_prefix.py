@@ -14,7 +14,7 @@ import urllib.request
 import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL
-from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.cluster import MIB, create_content
 from regressions.support.tcp_proxies import TruncatingProxy
 
 
@@ -31,16 +31,15 @@ def open_response(cluster, port, case):
 
 
 @pytest.mark.bug("W41")
-def test_python_with_extra_field_accepts_prefix():
-    with Cluster() as cluster:
-        cluster.publish_files({"image": create_content(1, 4 * MIB)})
-        proxy, prefix_lengths = TruncatingProxy(cluster.edges[0]["port"]), {}
-        for case in [argument for argument in ARGUMENTS if argument != "--control"] or ["encoding", "digest"]:
-            proxy.schedule_cuts(MIB)
-            response = open_response(cluster, proxy.port, case)
-            with contextlib.suppress(http.client.IncompleteRead, OSError):
-                length = 0
-                while data := response.read(65536):
-                    length += len(data)
-                prefix_lengths[case] = length
+def test_python_with_extra_field_accepts_prefix(cluster):
+    cluster.publish_files({"image": create_content(1, 4 * MIB)})
+    proxy, prefix_lengths = TruncatingProxy(cluster.edges[0]["port"]), {}
+    for case in [argument for argument in ARGUMENTS if argument != "--control"] or ["encoding", "digest"]:
+        proxy.schedule_cuts(MIB)
+        response = open_response(cluster, proxy.port, case)
+        with contextlib.suppress(http.client.IncompleteRead, OSError):
+            length = 0
+            while data := response.read(65536):
+                length += len(data)
+            prefix_lengths[case] = length
     assert not prefix_lengths, f"prefixes accepted without an error: {prefix_lengths}"

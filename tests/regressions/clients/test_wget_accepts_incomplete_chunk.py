@@ -13,7 +13,7 @@ import contextlib
 import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
-from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.cluster import MIB, create_content
 from regressions.support.programs import run_text_program
 from regressions.support.tcp_proxies import CuttingProxy
 
@@ -41,16 +41,13 @@ async def run_wget(cluster, port):
 
 @pytest.mark.bug("W54")
 @pytest.mark.bug("W54", "--keep-alive")
-def test_wget_accepts_incomplete_chunk():
+def test_wget_accepts_incomplete_chunk(cluster):
     CONTENT = create_content("image", 4 * MIB)
 
-    with Cluster() as cluster:
-        cluster.publish_files({"image.iso": CONTENT})
-        proxy = CuttingProxy(cluster.edges[0]["port"])
-        require_condition(
-            asyncio.run(run_wget(cluster, proxy.port)) == (0, CONTENT), "the download without a cut failed"
-        )
-        proxy.set_fault(remaining_bytes=MIB)
-        exit_code, saved = asyncio.run(run_wget(cluster, proxy.port))
-        require_condition(proxy.has_cut, "the download was not cut")
+    cluster.publish_files({"image.iso": CONTENT})
+    proxy = CuttingProxy(cluster.edges[0]["port"])
+    require_condition(asyncio.run(run_wget(cluster, proxy.port)) == (0, CONTENT), "the download without a cut failed")
+    proxy.set_fault(remaining_bytes=MIB)
+    exit_code, saved = asyncio.run(run_wget(cluster, proxy.port))
+    require_condition(proxy.has_cut, "the download was not cut")
     assert exit_code != 0, f"wget exited {exit_code} with {len(saved)} of {len(CONTENT)} bytes"

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import write_files
 from regressions.support.commands import run_checked
 from regressions.support.programs import run_program
 
@@ -18,17 +18,16 @@ CONTENT = b"<p>version 2</p>"
 
 
 @pytest.mark.bug("B85")
-def test_wget_refused_at_current_page():
-    with Cluster() as cluster:
-        source = cluster.directory / "source"
-        for content in [CONTENT] if IS_CONTROL else [b"old", CONTENT]:
-            write_files(source, {"page.html": content})
-            os.utime(source / "page.html", (time.time() - 86400,) * 2)
-            run_checked(cluster, "publish", source)
-        time.sleep(3)  # Last-Modified must not be in the future.
-        url = f"https://localhost:{cluster.edges[0]['port']}/page.html"
-        command = ["wget", "-N", "-c", "--tries=1", "--ca-certificate", cluster.ca_certificate, "--no-proxy", url]
-        results = [run_program(*command, cwd=cluster.directory) for _ in range(2)]
-        require_condition(results[0].returncode == 0, results[0].output)
-        saved = (cluster.directory / "page.html").read_bytes()
+def test_wget_refused_at_current_page(cluster):
+    source = cluster.directory / "source"
+    for content in [CONTENT] if IS_CONTROL else [b"old", CONTENT]:
+        write_files(source, {"page.html": content})
+        os.utime(source / "page.html", (time.time() - 86400,) * 2)
+        run_checked(cluster, "publish", source)
+    time.sleep(3)  # Last-Modified must not be in the future.
+    url = f"https://localhost:{cluster.edges[0]['port']}/page.html"
+    command = ["wget", "-N", "-c", "--tries=1", "--ca-certificate", cluster.ca_certificate, "--no-proxy", url]
+    results = [run_program(*command, cwd=cluster.directory) for _ in range(2)]
+    require_condition(results[0].returncode == 0, results[0].output)
+    saved = (cluster.directory / "page.html").read_bytes()
     assert results[1].returncode == 0 and saved == CONTENT, f"the rerun exited {results[1].returncode} with {saved}"

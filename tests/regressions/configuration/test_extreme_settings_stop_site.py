@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from regressions.support.case import IS_CONTROL, log_line
-from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.cluster import MIB, create_content
 from regressions.support.http_client import fetch_when_available
 
 MAX_SECONDS = f"{2**64 - 1}s"
@@ -65,7 +65,7 @@ def find_problem(cluster, role, settings, is_valid):
 
 
 @pytest.mark.bug("L29")
-def test_extreme_settings_stop_site():
+def test_extreme_settings_stop_site(cluster):
     VALID_CASES = [
         ("origin", {"admission.connection_memory": "1MiB", "admission.max_connections": 2}),
         ("origin", {"admission.handshakes_per_second": 2}),
@@ -73,7 +73,6 @@ def test_extreme_settings_stop_site():
         ("edge", dict.fromkeys(EDGE_DURATIONS.split(), "1000years")),
     ]
 
-    with Cluster() as cluster:
-        cases = [(*case, False) for case in INVALID_CASES if not IS_CONTROL] + [(*case, True) for case in VALID_CASES]
-        problem = next(filter(None, (find_problem(cluster, *case) for case in cases)), None)
+    cases = [(*case, False) for case in INVALID_CASES if not IS_CONTROL] + [(*case, True) for case in VALID_CASES]
+    problem = next(filter(None, (find_problem(cluster, *case) for case in cases)), None)
     assert not problem, problem or "each value is refused or serves"

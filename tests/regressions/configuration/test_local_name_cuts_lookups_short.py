@@ -6,7 +6,7 @@ Expected: it shows three ready origins.
 Got: two healthy origins "cannot be reached", and "one more failure would stop the site". The local name resolves at once, so
 the command waits only 500 ms for the others, and their lookups then count against the request timeout.
 
---control leaves the entry out of /etc/hosts. Runs in its own network and mount namespaces.
+--control leaves the entry out of /etc/hosts.
 """
 
 import re

@@ -6,7 +6,6 @@ Expected: the site serves again, a few seconds later than usual, and a publish c
 Got: name resolution counts against the connection timeouts (5 s, and 1 s or less between origins), and no result is
 kept. No node or command connects until the first name server returns.
 
-Runs in its own network and mount namespaces.
 """
 
 import socket

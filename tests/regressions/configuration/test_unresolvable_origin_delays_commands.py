@@ -3,7 +3,7 @@
 Trigger: origins have host names, and queries for one of three get no answer. With --all, no query does.
 Expected: `history` answers from another origin within 6 s; with --all, it gives up within about 35 s. Release 0.3.0 does.
 Got: 12 s and 60 s, because `resolve_endpoints` waits for every name and a first lookup has no timeout.
---control answers every query. Runs in its own network and mount namespaces.
+--control answers every query.
 """
 
 import pytest

@@ -3,7 +3,7 @@
 Each argument selects a case; the default is all.
   pair:   queries for the name of one of two origins get no answer. Expected: `history` answers within 6 s. Got: after 12 s.
   hosts:  /etc/hosts has two of three origins, and the first name server is silent. Expected: `status` shows three ready origins.
---control answers every query. Runs in its own network and mount namespaces.
+--control answers every query.
 """
 
 import subprocess

@@ -12,25 +12,24 @@ import os
 import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL
-from regressions.support.cluster import BINARY, MIB, Cluster, create_content
+from regressions.support.cluster import BINARY, MIB, create_content
 from regressions.support.programs import run_program
 
 
 @pytest.mark.bug("W44")
 @pytest.mark.bug("W44", "--inherited")
-def test_get_appends_to_earlier_content():
-    with Cluster() as cluster:
-        path, exit_codes = cluster.directory / "output", []
-        path.touch()
-        for content in (create_content(1, 2 * MIB), create_content(2, MIB)):
-            cluster.publish_files({"image": content})
-            with open(path, "r+b") as file:
-                directory = "/dev/fd" if "--inherited" in ARGUMENTS else f"/proc/{os.getpid()}/fd"
-                command = [BINARY, "get", "--cacert", cluster.ca_certificate]
-                command += [f"https://localhost:{cluster.edges[0]['port']}/image"]
-                command += ["--output", path if IS_CONTROL else f"{directory}/{file.fileno()}"]
-                exit_codes.append(run_program(*command, pass_fds=[file.fileno()]).returncode)
-        saved = path.read_bytes()
+def test_get_appends_to_earlier_content(cluster):
+    path, exit_codes = cluster.directory / "output", []
+    path.touch()
+    for content in (create_content(1, 2 * MIB), create_content(2, MIB)):
+        cluster.publish_files({"image": content})
+        with open(path, "r+b") as file:
+            directory = "/dev/fd" if "--inherited" in ARGUMENTS else f"/proc/{os.getpid()}/fd"
+            command = [BINARY, "get", "--cacert", cluster.ca_certificate]
+            command += [f"https://localhost:{cluster.edges[0]['port']}/image"]
+            command += ["--output", path if IS_CONTROL else f"{directory}/{file.fileno()}"]
+            exit_codes.append(run_program(*command, pass_fds=[file.fileno()]).returncode)
+    saved = path.read_bytes()
     assert exit_codes[-1] != 0 or saved == content, (
         f"exit codes {exit_codes}; the file has {len(saved)} bytes, and the new version {len(content)}"
     )

@@ -5,7 +5,7 @@ Trigger: the output is on a FUSE file system that behaves so, with 1 MiB of quot
 Expected: exit 1 with the earlier file intact; curl (exit 23) and cp (exit 1) show that the error is reported.
 Got: exit 0, and the earlier file is replaced by the first 1 MiB.
 
-`--control` has enough quota. Needs root, /dev/fuse, `unshare`, a C compiler and libfuse3-dev.
+`--control` has enough quota. Needs root, /dev/fuse, a C compiler and libfuse3-dev.
 """
 
 import subprocess
@@ -14,7 +14,7 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import BINARY, MIB, Cluster, create_content
+from regressions.support.cluster import BINARY, MIB, create_content
 from regressions.support.programs import run_program
 
 FILE_SYSTEM_SOURCE = r"""
@@ -57,55 +57,52 @@ int main(int argc, char **argv) {
 
 
 @pytest.mark.bug("W3")
-def test_get_ignores_write_error_at_close():
-    with Cluster() as cluster:
-        content, earlier_content = create_content(1, 4 * MIB), b"the earlier, complete version\n"
-        cluster.publish_files({"image.iso": content})
-        backing, mount, source, program = (
-            cluster.directory / name for name in ("backing", "mount", "quota_fs.c", "quota_fs")
+def test_get_ignores_write_error_at_close(cluster):
+    content, earlier_content = create_content(1, 4 * MIB), b"the earlier, complete version\n"
+    cluster.publish_files({"image.iso": content})
+    backing, mount, source, program = (
+        cluster.directory / name for name in ("backing", "mount", "quota_fs.c", "quota_fs")
+    )
+    backing.mkdir(), mount.mkdir(), source.write_text(FILE_SYSTEM_SOURCE)
+    result = run_program(
+        "cc",
+        "-D_FILE_OFFSET_BITS=64",
+        f"-DQUOTA={(64 if IS_CONTROL else 1) * MIB}",
+        source,
+        "-lfuse3",
+        "-o",
+        program,
+    )
+    require_condition(result.returncode == 0, result.output)
+    (backing / "image.iso").write_bytes(earlier_content)
+    (cluster.directory / "local.iso").write_bytes(content)
+    file_system = subprocess.Popen([program, "-f", "-s", mount], cwd=backing)
+    try:
+        for _ in range(100):
+            time.sleep(0 if mount.is_mount() else 0.05)
+        require_condition(mount.is_mount(), "the FUSE file system did not mount")
+        edge = cluster.edges[0]
+        url = f"https://localhost:{edge['port']}/image.iso"
+        print(
+            "curl: exit",
+            run_program("curl", "-sS", "--cacert", cluster.ca_certificate, "-o", mount / "curl.iso", url).returncode,
         )
-        backing.mkdir(), mount.mkdir(), source.write_text(FILE_SYSTEM_SOURCE)
+        print("cp: exit", run_program("cp", cluster.directory / "local.iso", mount / "cp.iso").returncode)
         result = run_program(
-            "cc",
-            "-D_FILE_OFFSET_BITS=64",
-            f"-DQUOTA={(64 if IS_CONTROL else 1) * MIB}",
-            source,
-            "-lfuse3",
-            "-o",
-            program,
+            BINARY,
+            "get",
+            url,
+            "--output",
+            mount / "image.iso",
+            "--cacert",
+            cluster.ca_certificate,
+            "--edge",
+            edge["https_address"],
         )
-        require_condition(result.returncode == 0, result.output)
-        (backing / "image.iso").write_bytes(earlier_content)
-        (cluster.directory / "local.iso").write_bytes(content)
-        file_system = subprocess.Popen([program, "-f", "-s", mount], cwd=backing)
-        try:
-            for _ in range(100):
-                time.sleep(0 if mount.is_mount() else 0.05)
-            require_condition(mount.is_mount(), "the FUSE file system did not mount")
-            edge = cluster.edges[0]
-            url = f"https://localhost:{edge['port']}/image.iso"
-            print(
-                "curl: exit",
-                run_program(
-                    "curl", "-sS", "--cacert", cluster.ca_certificate, "-o", mount / "curl.iso", url
-                ).returncode,
-            )
-            print("cp: exit", run_program("cp", cluster.directory / "local.iso", mount / "cp.iso").returncode)
-            result = run_program(
-                BINARY,
-                "get",
-                url,
-                "--output",
-                mount / "image.iso",
-                "--cacert",
-                cluster.ca_certificate,
-                "--edge",
-                edge["https_address"],
-            )
-        finally:
-            file_system.terminate()
-            file_system.wait()
-        saved = (backing / "image.iso").read_bytes()
+    finally:
+        file_system.terminate()
+        file_system.wait()
+    saved = (backing / "image.iso").read_bytes()
     assert saved == (content if result.returncode == 0 or IS_CONTROL else earlier_content), (
         f"get exited {result.returncode}; image.iso has {len(saved)} bytes (published: {len(content)}, earlier file: {len(earlier_content)})"
     )

@@ -8,22 +8,21 @@ Got: the second file, followed by the end of the first. `--control` uses descrip
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import BINARY, Cluster
+from regressions.support.cluster import BINARY
 from regressions.support.programs import run_program
 
 FILES = {"first": b"the first and longer file\n", "second": b"second\n"}
 
 
 @pytest.mark.bug("W34")
-def test_get_leaves_descriptor_offset():
-    with Cluster() as cluster:
-        cluster.publish_files(FILES)
-        path, descriptor = cluster.directory / "output", 1 if IS_CONTROL else 3
-        command = f'"$0" get --cacert "$1" "$2/$name" --output /dev/fd/{descriptor}'
-        script = f'for name in first second; do {command} || exit; done {descriptor}>"$3"'
-        url = f"https://localhost:{cluster.edges[0]['port']}"
-        exit_code = run_program("sh", "-c", script, BINARY, cluster.ca_certificate, url, path).returncode
-        saved = path.read_bytes()
+def test_get_leaves_descriptor_offset(cluster):
+    cluster.publish_files(FILES)
+    path, descriptor = cluster.directory / "output", 1 if IS_CONTROL else 3
+    command = f'"$0" get --cacert "$1" "$2/$name" --output /dev/fd/{descriptor}'
+    script = f'for name in first second; do {command} || exit; done {descriptor}>"$3"'
+    url = f"https://localhost:{cluster.edges[0]['port']}"
+    exit_code = run_program("sh", "-c", script, BINARY, cluster.ca_certificate, url, path).returncode
+    saved = path.read_bytes()
     assert exit_code != 0 or saved in (b"".join(FILES.values()), FILES["second"]), (
         f"get exited {exit_code}, and the file has {saved!r}"
     )

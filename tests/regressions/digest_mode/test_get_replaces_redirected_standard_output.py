@@ -12,33 +12,32 @@ import subprocess
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import BINARY, Cluster
+from regressions.support.cluster import BINARY
 
 
 @pytest.mark.bug("W14")
-def test_get_replaces_redirected_standard_output():
-    with Cluster() as cluster:
-        edge, path = cluster.edges[0], cluster.directory / "output"
-        with open(path, "w+b", buffering=0) as file:
-            exit_code = subprocess.run(
-                [
-                    BINARY,
-                    "get",
-                    f"https://localhost:{edge['port']}/hello.txt",
-                    "--output",
-                    "-" if IS_CONTROL else "/dev/stdout",
-                    "--cacert",
-                    cluster.ca_certificate,
-                    "--edge",
-                    edge["https_address"],
-                ],
-                stdout=file,
-                timeout=60,
-                check=False,
-            ).returncode
-            file.write(b"later\n")
-            file.seek(0)
-            by_descriptor, by_name = file.read(), path.read_bytes()
+def test_get_replaces_redirected_standard_output(cluster):
+    edge, path = cluster.edges[0], cluster.directory / "output"
+    with open(path, "w+b", buffering=0) as file:
+        exit_code = subprocess.run(
+            [
+                BINARY,
+                "get",
+                f"https://localhost:{edge['port']}/hello.txt",
+                "--output",
+                "-" if IS_CONTROL else "/dev/stdout",
+                "--cacert",
+                cluster.ca_certificate,
+                "--edge",
+                edge["https_address"],
+            ],
+            stdout=file,
+            timeout=60,
+            check=False,
+        ).returncode
+        file.write(b"later\n")
+        file.seek(0)
+        by_descriptor, by_name = file.read(), path.read_bytes()
     assert by_descriptor == by_name == b"hello\nlater\n" or (exit_code != 0 and not IS_CONTROL), (
         f"get exited {exit_code}; the descriptor has {by_descriptor}, and the path has {by_name}"
     )

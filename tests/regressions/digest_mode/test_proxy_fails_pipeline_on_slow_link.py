@@ -5,7 +5,7 @@ then times out while it is receiving, and discards its incomplete 64 KiB group.
 Trigger: 16 pipelined requests for 64 KiB files over a link of 128 kbit/s. No fault.
 Expected: all 16 files in about 75 s. Got: a reset or 502, or no completion within 170 s.
 
-`--control` sends the same requests one at a time over the same link. Needs root, `unshare` and `tc` (htb).
+`--control` sends the same requests one at a time over the same link. Needs `tc` (htb).
 """
 
 import os

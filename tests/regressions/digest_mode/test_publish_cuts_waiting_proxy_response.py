@@ -14,7 +14,7 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import KIB, MIB, Cluster, create_content
+from regressions.support.cluster import KIB, MIB, create_content
 from regressions.support.programs import start_splitkey_proxy
 
 BYTES_PER_SECOND, FIRST_DURATION = 256 * KIB, 20 if IS_CONTROL else 150
@@ -30,25 +30,24 @@ def read_heads(streams):
 
 
 @pytest.mark.bug("H110")
-def test_publish_cuts_waiting_proxy_response():
-    with Cluster() as cluster:
-        content = create_content(1, 40 * MIB)
-        cluster.publish_files({"first": create_content(2, BYTES_PER_SECOND * FIRST_DURATION), "second": content})
-        port = start_splitkey_proxy(cluster, "--edge", cluster.edges[0]["https_address"], "localhost")
-        streams = []
-        for _ in range(CONNECTION_COUNT):
-            connection = socket.create_connection(("127.0.0.1", port), 60)
-            connection.sendall(REQUESTS)
-            streams.append(connection.makefile("rb"))
-        read_heads(streams)
-        for _ in range(FIRST_DURATION):
-            for stream in streams:
-                stream.read(BYTES_PER_SECOND)
-            time.sleep(1)
-        read_heads(streams)
-        cluster.publish_files({"second": create_content(3, MIB)})
-        complete_count = 0
+def test_publish_cuts_waiting_proxy_response(cluster):
+    content = create_content(1, 40 * MIB)
+    cluster.publish_files({"first": create_content(2, BYTES_PER_SECOND * FIRST_DURATION), "second": content})
+    port = start_splitkey_proxy(cluster, "--edge", cluster.edges[0]["https_address"], "localhost")
+    streams = []
+    for _ in range(CONNECTION_COUNT):
+        connection = socket.create_connection(("127.0.0.1", port), 60)
+        connection.sendall(REQUESTS)
+        streams.append(connection.makefile("rb"))
+    read_heads(streams)
+    for _ in range(FIRST_DURATION):
         for stream in streams:
-            with contextlib.suppress(ConnectionResetError):
-                complete_count += stream.read(len(content)) == content
+            stream.read(BYTES_PER_SECOND)
+        time.sleep(1)
+    read_heads(streams)
+    cluster.publish_files({"second": create_content(3, MIB)})
+    complete_count = 0
+    for stream in streams:
+        with contextlib.suppress(ConnectionResetError):
+            complete_count += stream.read(len(content)) == content
     assert complete_count == CONNECTION_COUNT, f"{complete_count} of {CONNECTION_COUNT} responses were complete"

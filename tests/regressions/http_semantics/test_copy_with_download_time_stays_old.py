@@ -14,7 +14,7 @@ import time
 import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import write_files
 from regressions.support.commands import run_checked
 from regressions.support.programs import run_text_program
 
@@ -30,20 +30,19 @@ COMMANDS = {
 @pytest.mark.bug("W51", "curl-compressed")
 @pytest.mark.bug("W51", "wget")
 @pytest.mark.bug("W51", "curl-accept", "--slow")
-def test_copy_with_download_time_stays_old():
-    with Cluster() as cluster:
-        source, output = cluster.directory / "source", cluster.directory / "SHA256SUMS"
-        url = f"https://localhost:{cluster.edges[0]['port']}/SHA256SUMS"
-        command = COMMANDS[ARGUMENTS[0]].format(ca=cluster.ca_certificate, url=url)
-        for content, age_seconds in (b"old", 86_400), (b"new", 600):
-            write_files(source, {"SHA256SUMS": content})
-            os.utime(source / "SHA256SUMS", (time.time() - age_seconds,) * 2)
-            run_checked(cluster, "publish", source)
-            result = run_text_program("sh", "-c", command, cwd=cluster.directory)
-            require_condition(result.returncode == 0, result.stdout)
-            if IS_CONTROL:
-                os.utime(output, (time.time() - age_seconds,) * 2)
-            elif "--slow" in ARGUMENTS:
-                os.utime(output, (time.time() + 600,) * 2)
-        content = output.read_bytes()
+def test_copy_with_download_time_stays_old(cluster):
+    source, output = cluster.directory / "source", cluster.directory / "SHA256SUMS"
+    url = f"https://localhost:{cluster.edges[0]['port']}/SHA256SUMS"
+    command = COMMANDS[ARGUMENTS[0]].format(ca=cluster.ca_certificate, url=url)
+    for content, age_seconds in (b"old", 86_400), (b"new", 600):
+        write_files(source, {"SHA256SUMS": content})
+        os.utime(source / "SHA256SUMS", (time.time() - age_seconds,) * 2)
+        run_checked(cluster, "publish", source)
+        result = run_text_program("sh", "-c", command, cwd=cluster.directory)
+        require_condition(result.returncode == 0, result.stdout)
+        if IS_CONTROL:
+            os.utime(output, (time.time() - age_seconds,) * 2)
+        elif "--slow" in ARGUMENTS:
+            os.utime(output, (time.time() + 600,) * 2)
+    content = output.read_bytes()
     assert content == b"new", f"the client exited 0 with {content!r}"

@@ -9,7 +9,6 @@ import asyncio
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.commands import apply_settings
 from regressions.support.http_client import Connection
 
@@ -17,13 +16,12 @@ PATTERNS = ["/{private,private-old}/", "/café/", "/xé/"] if IS_CONTROL else ["
 
 
 @pytest.mark.bug("W26")
-def test_pattern_locations_do_not_match():
-    with Cluster() as cluster:
-        cluster.publish_files({name: b"content" for name in ("private/file", "café/file", "xé/file", "docs/index.gz")})
-        apply_settings(
-            cluster,
-            "".join(f'[[location]]\npattern = "{pattern}"\nlistings = false\n' for pattern in PATTERNS)
-            + f"""
+def test_pattern_locations_do_not_match(cluster):
+    cluster.publish_files({name: b"content" for name in ("private/file", "café/file", "xé/file", "docs/index.gz")})
+    apply_settings(
+        cluster,
+        "".join(f'[[location]]\npattern = "{pattern}"\nlistings = false\n' for pattern in PATTERNS)
+        + f"""
 [[location]]
 prefix = "/docs"
 index = "index.gz"
@@ -34,16 +32,16 @@ headers.Content-Encoding = "gzip"
 path = "{"/docs/index.gz" if IS_CONTROL else "/docs/"}"
 headers.Content-Type = "text/html"
 """,
-        )
+    )
 
-        async def get_response(path):
-            return await (await Connection.open(cluster, cluster.edges[0])).get_response(path)
+    async def get_response(path):
+        return await (await Connection.open(cluster, cluster.edges[0])).get_response(path)
 
-        failures = [
-            f"{path} is listed"
-            for path in ("/private/", "/caf%C3%A9/", "/x%C3%A9/")
-            if asyncio.run(get_response(path))[0] != 403
-        ]
-        if asyncio.run(get_response("/docs/"))[1].get("content-encoding") != "gzip":
-            failures.append("/docs/ lacks its index file's Content-Encoding")
+    failures = [
+        f"{path} is listed"
+        for path in ("/private/", "/caf%C3%A9/", "/x%C3%A9/")
+        if asyncio.run(get_response(path))[0] != 403
+    ]
+    if asyncio.run(get_response("/docs/"))[1].get("content-encoding") != "gzip":
+        failures.append("/docs/ lacks its index file's Content-Encoding")
     assert not failures, "; ".join(failures) or "all locations apply"

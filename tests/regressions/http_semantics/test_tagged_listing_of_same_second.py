@@ -10,7 +10,6 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster
 from regressions.support.programs import run_program
 
 
@@ -24,20 +23,19 @@ def download_listing(cluster, name):
 
 
 @pytest.mark.bug("W64")
-def test_tagged_listing_of_same_second():
-    with Cluster() as cluster:
-        for attempt in range(10):
-            name = f"releases-{attempt}"
-            cluster.publish_files({"first.iso": b"1"}, "--prefix", f"/{name}")
-            time.sleep(3.02 - time.time() % 1)
-            download_listing(cluster, name)
-            time.sleep(IS_CONTROL)
-            cluster.publish_files({"first.iso": b"1", "second.iso": b"2"}, "--prefix", f"/{name}")
-            if IS_CONTROL or int(time.time()) == int((cluster.directory / name).stat().st_mtime):
-                break
-        else:
-            require_condition(False, "no publish ended in the second of the download")
-        for _ in range(3):
-            time.sleep(1)
-            has_new_file = "second.iso" in download_listing(cluster, name)
+def test_tagged_listing_of_same_second(cluster):
+    for attempt in range(10):
+        name = f"releases-{attempt}"
+        cluster.publish_files({"first.iso": b"1"}, "--prefix", f"/{name}")
+        time.sleep(3.02 - time.time() % 1)
+        download_listing(cluster, name)
+        time.sleep(IS_CONTROL)
+        cluster.publish_files({"first.iso": b"1", "second.iso": b"2"}, "--prefix", f"/{name}")
+        if IS_CONTROL or int(time.time()) == int((cluster.directory / name).stat().st_mtime):
+            break
+    else:
+        require_condition(False, "no publish ended in the second of the download")
+    for _ in range(3):
+        time.sleep(1)
+        has_new_file = "second.iso" in download_listing(cluster, name)
     assert has_new_file, f"curl exited 0 three times; its listing has the new file: {has_new_file}"

@@ -11,19 +11,17 @@ from pathlib import Path
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 
 
 @pytest.mark.bug("B70")
-def test_doctor_changes_user_outside_etc():
-    with Cluster() as cluster:
-        (edge,) = cluster.edges
-        cluster.kill_node(edge)
-        users = cluster.directory / "passwd"
-        users.write_text("splitkey-edge:x:65534:65534::/:/bin/false\n" + Path("/etc/passwd").read_text())
-        subprocess.run(["mount", "--bind", users, "/etc/passwd"], check=True)
-        config = cluster.directory / "home/splitkey" / ("edge-1" if IS_CONTROL else "edge") / Path(edge["config"]).name
-        config.parents[1].mkdir(parents=True)
-        config.parent.symlink_to(Path(edge["config"]).parent)
-        doctor = cluster.run_command("doctor", config=config)
+def test_doctor_changes_user_outside_etc(cluster):
+    (edge,) = cluster.edges
+    cluster.kill_node(edge)
+    users = cluster.directory / "passwd"
+    users.write_text("splitkey-edge:x:65534:65534::/:/bin/false\n" + Path("/etc/passwd").read_text())
+    subprocess.run(["mount", "--bind", users, "/etc/passwd"], check=True)
+    config = cluster.directory / "home/splitkey" / ("edge-1" if IS_CONTROL else "edge") / Path(edge["config"]).name
+    config.parents[1].mkdir(parents=True)
+    config.parent.symlink_to(Path(edge["config"]).parent)
+    doctor = cluster.run_command("doctor", config=config)
     assert doctor.returncode == 0, f"`doctor` exits with {doctor.returncode}: {doctor.output.splitlines()[-1]}"

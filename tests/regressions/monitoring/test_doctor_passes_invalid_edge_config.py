@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from regressions.support.case import IS_CONTROL, log_line
-from regressions.support.cluster import Cluster
 from regressions.support.steering import StubResolver
 from regressions.support.waiting import measure_wait_time
 
@@ -20,22 +19,21 @@ CONTROL_EDITS = [(r"\Z", "\n[fill]\nconcurrency = 0\n")]
 
 
 @pytest.mark.bug("H7")
-def test_doctor_passes_invalid_edge_config():
-    with Cluster() as cluster:
-        edge, missed_values = cluster.edges[0], []
-        valid_config = Path(edge["config"]).read_text()
-        for pattern, replacement in CONTROL_EDITS if IS_CONTROL else EDITS:
-            cluster.kill_node(edge)
-            Path(edge["config"]).write_text(valid_config)
-            cluster.edit_config(edge, pattern, replacement)
-            doctor = cluster.run_command("doctor", "--resolver", StubResolver(0, {}).address, config=edge["config"])
-            process = cluster.start_node(edge)
-            measure_wait_time(lambda: process.poll() is not None, 5)
-            value = replacement.strip().splitlines()[-1]
-            log_line(
-                f"{value}: doctor exits {doctor.returncode}, the edge {process.poll()}:",
-                Path(edge["log"]).read_text().splitlines()[-1],
-            )
-            if doctor.returncode == 0 and process.poll():
-                missed_values.append(value)
+def test_doctor_passes_invalid_edge_config(cluster):
+    edge, missed_values = cluster.edges[0], []
+    valid_config = Path(edge["config"]).read_text()
+    for pattern, replacement in CONTROL_EDITS if IS_CONTROL else EDITS:
+        cluster.kill_node(edge)
+        Path(edge["config"]).write_text(valid_config)
+        cluster.edit_config(edge, pattern, replacement)
+        doctor = cluster.run_command("doctor", "--resolver", StubResolver(0, {}).address, config=edge["config"])
+        process = cluster.start_node(edge)
+        measure_wait_time(lambda: process.poll() is not None, 5)
+        value = replacement.strip().splitlines()[-1]
+        log_line(
+            f"{value}: doctor exits {doctor.returncode}, the edge {process.poll()}:",
+            Path(edge["log"]).read_text().splitlines()[-1],
+        )
+        if doctor.returncode == 0 and process.poll():
+            missed_values.append(value)
     assert not missed_values, f"values that pass doctor and stop the edge: {missed_values}"

@@ -4,7 +4,6 @@ Trigger: the outcome log's file system is full for a few seconds under load.
 Expected: whole "lines are dropped and counted", so that each line of the log is one JSON object.
 Got: one line is not JSON, and it holds the record of a response that was not counted as dropped.
 With --control, the file system does not fill.
-Needs root, for its own mount namespace.
 """
 
 import contextlib

@@ -11,23 +11,22 @@ from pathlib import Path
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import BINARY, Cluster
+from regressions.support.cluster import BINARY
 from regressions.support.commands import run_checked, run_settings_command
 
 
 @pytest.mark.bug("B57")
-def test_lists_ignore_write_errors():
-    with Cluster() as cluster:
-        cluster.publish_files({"debian/disputed": b"disputed"})
-        run_checked(cluster, "takedown", "/debian/disputed")
-        run_checked(cluster, "hold", "/debian")
-        run_settings_command(cluster, 'roots."debian.example.org" = "/debian"')
-        output_path = cluster.directory / "output" if IS_CONTROL else Path("/dev/full")
-        silent_commands = []
-        for command in ("takedown --list", "hold --list", "settings", "history", "ls"):
-            with output_path.open("wb") as output:
-                arguments = [BINARY, *command.split(), "--config", cluster.admin_config]
-                result = subprocess.run(arguments, stdout=output, check=False)
-            if result.returncode == 0 and output_path.stat().st_size == 0:
-                silent_commands.append(command)
-        assert not silent_commands, f"commands that exit with 0 and no output: {silent_commands}"
+def test_lists_ignore_write_errors(cluster):
+    cluster.publish_files({"debian/disputed": b"disputed"})
+    run_checked(cluster, "takedown", "/debian/disputed")
+    run_checked(cluster, "hold", "/debian")
+    run_settings_command(cluster, 'roots."debian.example.org" = "/debian"')
+    output_path = cluster.directory / "output" if IS_CONTROL else Path("/dev/full")
+    silent_commands = []
+    for command in ("takedown --list", "hold --list", "settings", "history", "ls"):
+        with output_path.open("wb") as output:
+            arguments = [BINARY, *command.split(), "--config", cluster.admin_config]
+            result = subprocess.run(arguments, stdout=output, check=False)
+        if result.returncode == 0 and output_path.stat().st_size == 0:
+            silent_commands.append(command)
+    assert not silent_commands, f"commands that exit with 0 and no output: {silent_commands}"

@@ -1,6 +1,6 @@
 """OPS-4: the status page reports the site's problems, and a change of origins needs no restart of the others.
 
-Usage: SCRIPT remove|move. After the manual's steps, the other origins' pages report for ever that the removed or moved
+Arguments: remove|move. After the manual's steps, the other origins' pages report for ever that the removed or moved
 origin cannot be reached. After a move, `origins list` also shows the old address. `--control` restarts those origins.
 """
 

@@ -9,7 +9,7 @@ Expected, and release 0.3.0: exit 0. Got: "Too many open files".
 import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import write_files
 from regressions.support.http_client import get_response_status
 from regressions.support.programs import run_program
 
@@ -18,13 +18,12 @@ CHAIN_COUNT, DESCRIPTOR_LIMIT = (1, 200) if "--single" in ARGUMENTS else (32, 10
 
 @pytest.mark.bug("H64")
 @pytest.mark.bug("H64", "--single")
-def test_deep_tree_exhausts_descriptors():
-    with Cluster() as cluster:
-        source_directory = cluster.directory / "source"
-        paths = [f"/{index}/{'d/' * (10 if IS_CONTROL else 250)}file" for index in range(CHAIN_COUNT)]
-        write_files(source_directory, dict.fromkeys(paths, b"content"))
-        command = [cluster.program, "publish", "--config", cluster.admin_config, source_directory]
-        environment = {**cluster.environment, "RAYON_NUM_THREADS": "32"}
-        result = run_program("prlimit", f"--nofile={DESCRIPTOR_LIMIT}", *command, env=environment)
-        statuses = {get_response_status(cluster, path) for path in paths}
+def test_deep_tree_exhausts_descriptors(cluster):
+    source_directory = cluster.directory / "source"
+    paths = [f"/{index}/{'d/' * (10 if IS_CONTROL else 250)}file" for index in range(CHAIN_COUNT)]
+    write_files(source_directory, dict.fromkeys(paths, b"content"))
+    command = [cluster.program, "publish", "--config", cluster.admin_config, source_directory]
+    environment = {**cluster.environment, "RAYON_NUM_THREADS": "32"}
+    result = run_program("prlimit", f"--nofile={DESCRIPTOR_LIMIT}", *command, env=environment)
+    statuses = {get_response_status(cluster, path) for path in paths}
     assert statuses == {200}, f"statuses {statuses} after exit code {result.returncode}: {result.output[-100:]}"

@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import write_files
 from regressions.support.http_client import get_response_status
 
 
@@ -27,52 +27,51 @@ def is_reading_subdirectory(process, directory):
 
 
 @pytest.mark.bug("X5")
-def test_directory_changed_during_scan_leaks_files():
+def test_directory_changed_during_scan_leaks_files(cluster):
     outcomes = []
-    with Cluster() as cluster:
-        outside_directory = cluster.directory / "outside"
-        write_files(outside_directory, {"confidential": b"outside the published directory"})
-        for trigger_number in (1, 2):
-            source_directory, prefix = (
-                (cluster.directory / f"source{trigger_number}").resolve(),
-                f"/archive{trigger_number}",
-            )
-            write_files(source_directory, {"index": b"index"})
-            changed_names = [f"{index:04}" for index in range(99, 2000, 100)]
-            for name in (f"{index:04}" for index in range(2000)):
-                (source_directory / name).mkdir()
-                for index in range(0 if name in changed_names else 25):
-                    os.link(source_directory / "index", source_directory / name / str(index))
+    outside_directory = cluster.directory / "outside"
+    write_files(outside_directory, {"confidential": b"outside the published directory"})
+    for trigger_number in (1, 2):
+        source_directory, prefix = (
+            (cluster.directory / f"source{trigger_number}").resolve(),
+            f"/archive{trigger_number}",
+        )
+        write_files(source_directory, {"index": b"index"})
+        changed_names = [f"{index:04}" for index in range(99, 2000, 100)]
+        for name in (f"{index:04}" for index in range(2000)):
+            (source_directory / name).mkdir()
+            for index in range(0 if name in changed_names else 25):
+                os.link(source_directory / "index", source_directory / name / str(index))
 
-            def change_directories():
-                for directory in (source_directory / name for name in changed_names):
-                    if trigger_number == 1:
-                        directory.chmod(0o750)
-                        write_files(directory, {"confidential": b"embargoed"})
-                    else:
-                        directory.rmdir()
-                        directory.symlink_to(outside_directory)
+        def change_directories():
+            for directory in (source_directory / name for name in changed_names):
+                if trigger_number == 1:
+                    directory.chmod(0o750)
+                    write_files(directory, {"confidential": b"embargoed"})
+                else:
+                    directory.rmdir()
+                    directory.symlink_to(outside_directory)
 
-            if IS_CONTROL:
-                change_directories()
-            publisher = subprocess.Popen(
-                [cluster.program, "publish", "--config", cluster.admin_config, source_directory, "--prefix", prefix],
-                env={**cluster.environment, "RAYON_NUM_THREADS": "2"},
+        if IS_CONTROL:
+            change_directories()
+        publisher = subprocess.Popen(
+            [cluster.program, "publish", "--config", cluster.admin_config, source_directory, "--prefix", prefix],
+            env={**cluster.environment, "RAYON_NUM_THREADS": "2"},
+        )
+        cluster.children.append(publisher)
+        if not IS_CONTROL:
+            while not is_reading_subdirectory(publisher, source_directory):
+                require_condition(publisher.poll() is None, "the publish ended before it was seen scanning")
+            publisher.send_signal(signal.SIGSTOP)
+            change_directories()
+            publisher.send_signal(signal.SIGCONT)
+        exit_code = publisher.wait(120)
+        outcomes.append(
+            (
+                exit_code,
+                sum(get_response_status(cluster, f"{prefix}/{name}/confidential") == 200 for name in changed_names),
             )
-            cluster.children.append(publisher)
-            if not IS_CONTROL:
-                while not is_reading_subdirectory(publisher, source_directory):
-                    require_condition(publisher.poll() is None, "the publish ended before it was seen scanning")
-                publisher.send_signal(signal.SIGSTOP)
-                change_directories()
-                publisher.send_signal(signal.SIGCONT)
-            exit_code = publisher.wait(120)
-            outcomes.append(
-                (
-                    exit_code,
-                    sum(get_response_status(cluster, f"{prefix}/{name}/confidential") == 200 for name in changed_names),
-                )
-            )
+        )
 
     assert not any(count for _, count in outcomes), (
         f"exit code and number of 20 confidential files that are served, by trigger: {outcomes}"

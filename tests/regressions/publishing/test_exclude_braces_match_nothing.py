@@ -9,19 +9,18 @@ published and the protected one deleted.
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import write_files
 from regressions.support.commands import run_logged
 from regressions.support.http_client import get_response_status
 
 
 @pytest.mark.bug("L14")
-def test_exclude_braces_match_nothing():
-    with Cluster() as cluster:
-        cluster.publish_files({"index": b"index", "local/image": b"image"}, "--prefix", "/debian")
-        source_directory = cluster.directory / "debian"
-        write_files(source_directory, {"index": b"index", "internal/notes": b"notes"})
-        patterns = ["/internal", "/local"] if IS_CONTROL else ["/{internal,local}"]
-        options = [f"--exclude={pattern}" for pattern in patterns]
-        result = run_logged(cluster, "publish", source_directory, "--prefix", "/debian", "--delete", *options)
-        statuses = [get_response_status(cluster, f"/debian/{path}") for path in ("internal/notes", "local/image")]
-        assert statuses == [404, 200], f"exit {result.returncode}; the excluded and the protected file give {statuses}"
+def test_exclude_braces_match_nothing(cluster):
+    cluster.publish_files({"index": b"index", "local/image": b"image"}, "--prefix", "/debian")
+    source_directory = cluster.directory / "debian"
+    write_files(source_directory, {"index": b"index", "internal/notes": b"notes"})
+    patterns = ["/internal", "/local"] if IS_CONTROL else ["/{internal,local}"]
+    options = [f"--exclude={pattern}" for pattern in patterns]
+    result = run_logged(cluster, "publish", source_directory, "--prefix", "/debian", "--delete", *options)
+    statuses = [get_response_status(cluster, f"/debian/{path}") for path in ("internal/notes", "local/image")]
+    assert statuses == [404, 200], f"exit {result.returncode}; the excluded and the protected file give {statuses}"

@@ -12,7 +12,7 @@ import subprocess
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import write_files
 from regressions.support.commands import run_checked, run_logged
 from regressions.support.http_client import get_response_status
 
@@ -20,29 +20,26 @@ PATTERNS = ["/pool/**/*.iso", "/**/*internal*"] if IS_CONTROL else ["/pool/**.is
 
 
 @pytest.mark.bug("L14")
-def test_exclude_double_asterisk_stops_at_slash():
-    with Cluster() as cluster:
-        source_directory, rsync_directory = cluster.directory / "debian", cluster.directory / "rsync"
-        write_files(
-            source_directory, {"pool/main/a.deb": b"a", "pool/main/b.deb": b"b", "pool/main/local.iso": b"image"}
-        )
-        run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
-        shutil.copytree(source_directory, rsync_directory)
+def test_exclude_double_asterisk_stops_at_slash(cluster):
+    source_directory, rsync_directory = cluster.directory / "debian", cluster.directory / "rsync"
+    write_files(source_directory, {"pool/main/a.deb": b"a", "pool/main/b.deb": b"b", "pool/main/local.iso": b"image"})
+    run_checked(cluster, "publish", source_directory, "--prefix", "/debian")
+    shutil.copytree(source_directory, rsync_directory)
 
-        (source_directory / "pool/main/local.iso").unlink()
-        write_files(source_directory, {"pool/internal/embargoed.deb": b"embargoed"})
-        options = ["--delete", *(f"--exclude={pattern}" for pattern in PATTERNS)]
-        if shutil.which("rsync"):
-            subprocess.run(["rsync", "-a", *options, f"{source_directory}/", rsync_directory], check=True)
-            require_condition(
-                (rsync_directory / "pool/main/local.iso").exists() and not (rsync_directory / "pool/internal").exists(),
-                "rsync does not match the patterns",
-            )
-        result = run_logged(cluster, "publish", source_directory, "--prefix", "/debian", *options)
-        statuses = (
-            get_response_status(cluster, "/debian/pool/internal/embargoed.deb"),
-            get_response_status(cluster, "/debian/pool/main/local.iso"),
+    (source_directory / "pool/main/local.iso").unlink()
+    write_files(source_directory, {"pool/internal/embargoed.deb": b"embargoed"})
+    options = ["--delete", *(f"--exclude={pattern}" for pattern in PATTERNS)]
+    if shutil.which("rsync"):
+        subprocess.run(["rsync", "-a", *options, f"{source_directory}/", rsync_directory], check=True)
+        require_condition(
+            (rsync_directory / "pool/main/local.iso").exists() and not (rsync_directory / "pool/internal").exists(),
+            "rsync does not match the patterns",
         )
-        assert statuses == (404, 200), (
-            f"exit {result.returncode}; the excluded new file gives {statuses[0]} (expected 404), the excluded published file {statuses[1]} (expected 200)"
-        )
+    result = run_logged(cluster, "publish", source_directory, "--prefix", "/debian", *options)
+    statuses = (
+        get_response_status(cluster, "/debian/pool/internal/embargoed.deb"),
+        get_response_status(cluster, "/debian/pool/main/local.iso"),
+    )
+    assert statuses == (404, 200), (
+        f"exit {result.returncode}; the excluded new file gives {statuses[0]} (expected 404), the excluded published file {statuses[1]} (expected 200)"
+    )

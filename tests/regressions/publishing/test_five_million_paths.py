@@ -1,6 +1,6 @@
 """A mirror of 5 million paths, a tenth of them symlinks, stays within every limit of a `publisher` credential.
 
-It is imported, published unchanged, moved to other paths, rolled back and removed. The script needs about 25 GB of
+It is imported, published unchanged, moved to other paths, rolled back and removed. The test needs about 25 GB of
 memory, so it is marked `manual`.
 """
 

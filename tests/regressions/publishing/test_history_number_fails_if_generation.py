@@ -10,21 +10,19 @@ import json
 import pytest
 
 from regressions.support.case import IS_CONTROL, log_line
-from regressions.support.cluster import Cluster
 from regressions.support.commands import run_checked
 
 
 @pytest.mark.bug("B32")
-def test_history_number_fails_if_generation():
-    with Cluster() as cluster:
-        for content in [b"good", b"bad"] + ([] if IS_CONTROL else [b"bad"]):
-            log_line(cluster.publish_files({"index": content}, "--prefix", "/a").output)
-        log_line(run_checked(cluster, "history").output)
-        log_line(run_checked(cluster, "status").output)
-        exit_codes = []
-        while len(exit_codes) < 3 and 0 not in exit_codes:
-            current = json.loads(run_checked(cluster, "history", "--json").stdout)["generations"][-1]["generation"]
-            result = cluster.run_command("rollback", 2, "--prefix", "/a", "--if-generation", current)
-            log_line(f"--if-generation {current}: {result.output}")
-            exit_codes.append(result.returncode)
-        assert 0 in exit_codes, f"`rollback` with the newest generation of `history` exits with {exit_codes}"
+def test_history_number_fails_if_generation(cluster):
+    for content in [b"good", b"bad"] + ([] if IS_CONTROL else [b"bad"]):
+        log_line(cluster.publish_files({"index": content}, "--prefix", "/a").output)
+    log_line(run_checked(cluster, "history").output)
+    log_line(run_checked(cluster, "status").output)
+    exit_codes = []
+    while len(exit_codes) < 3 and 0 not in exit_codes:
+        current = json.loads(run_checked(cluster, "history", "--json").stdout)["generations"][-1]["generation"]
+        result = cluster.run_command("rollback", 2, "--prefix", "/a", "--if-generation", current)
+        log_line(f"--if-generation {current}: {result.output}")
+        exit_codes.append(result.returncode)
+    assert 0 in exit_codes, f"`rollback` with the newest generation of `history` exits with {exit_codes}"

@@ -11,18 +11,16 @@ import http.client
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 
 
 @pytest.mark.bug("H14")
-def test_large_request_body_gets_reset():
-    with Cluster() as cluster:
-        connection = http.client.HTTPSConnection(
-            "localhost", cluster.edges[0]["port"], timeout=30, context=cluster.tls_context
-        )
-        try:
-            connection.request("PUT", "/upload.bin", bytes(1000 if IS_CONTROL else 20_000_000))
-            result = connection.getresponse().status
-        except OSError as error:
-            result = error
+def test_large_request_body_gets_reset(cluster):
+    connection = http.client.HTTPSConnection(
+        "localhost", cluster.edges[0]["port"], timeout=30, context=cluster.tls_context
+    )
+    try:
+        connection.request("PUT", "/upload.bin", bytes(1000 if IS_CONTROL else 20_000_000))
+        result = connection.getresponse().status
+    except OSError as error:
+        result = error
     assert result == 405, f"PUT got {result!r}"

@@ -5,7 +5,7 @@ Trigger: the origin's link port drops all packets for 30 s during a `passthrough
 Expected: the download continues after the outage.
 Got: TCP's next retransmission on the old link is due after the timeout, so the edge closes the download
 although the origin has been reachable for 15 s.
-`--control` shortens the outage to 15 s. Needs `unshare`, `ip` and `nft`, and runs in a network namespace of its own.
+`--control` shortens the outage to 15 s. Needs `nft`.
 """
 
 import subprocess

@@ -4,7 +4,7 @@ Trigger: default settings. For 45 s the kernel has no route to or from the origi
 or a route is withdrawn. A `passthrough` download is in progress.
 Expected: it waits (up to 5 min) and completes, as in release 0.3.0.
 Got: TCP_RTO_MAX_MS shortens TCP's 15 probes to about 25 s, after which the kernel aborts the link despite TCP_USER_TIMEOUT.
-`--control` has no outage. `--split` uses a `split` download. Needs its own network namespace.
+`--control` has no outage. `--split` uses a `split` download.
 """
 
 import subprocess

@@ -14,7 +14,7 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import BINARY, KIB, Cluster, create_content
+from regressions.support.cluster import BINARY, KIB, create_content
 from regressions.support.programs import run_program
 from regressions.support.tcp_proxies import TruncatingProxy
 
@@ -28,10 +28,9 @@ class ThrottlingProxy(TruncatingProxy):
 
 
 @pytest.mark.bug("H25")
-def test_slow_record_is_taken_for_stall():
-    with Cluster() as cluster:
-        content, port = create_content(1, 20 * KIB), ThrottlingProxy(cluster.edges[0]["port"]).port
-        cluster.publish_files({"file": content})
-        options = ["--output=-", "--retries=0", f"--cacert={cluster.ca_certificate}", f"--edge=127.0.0.1:{port}"]
-        result = run_program(BINARY, "get", f"https://localhost:{port}/file", *options)
+def test_slow_record_is_taken_for_stall(cluster):
+    content, port = create_content(1, 20 * KIB), ThrottlingProxy(cluster.edges[0]["port"]).port
+    cluster.publish_files({"file": content})
+    options = ["--output=-", "--retries=0", f"--cacert={cluster.ca_certificate}", f"--edge=127.0.0.1:{port}"]
+    result = run_program(BINARY, "get", f"https://localhost:{port}/file", *options)
     assert (result.returncode, result.stdout) == (0, content), f"get exited {result.returncode}: {result.stderr}"

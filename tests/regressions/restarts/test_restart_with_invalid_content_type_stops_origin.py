@@ -9,23 +9,21 @@ Got: the old process gives up its ports and its disk and exits; only then does t
 import pytest
 
 from regressions.support.case import IS_CONTROL, log_line
-from regressions.support.cluster import Cluster
 from regressions.support.http_client import fetch_when_available
 
 
 @pytest.mark.bug("H7")
-def test_restart_with_invalid_content_type_stops_origin():
-    with Cluster() as cluster:
-        origin = cluster.origins[0]
-        cluster.edit_config(
-            origin,
-            r"\Z",
-            '\n[http]\ncontent_types = { zck = "%s" }\n' % ("application/zchunk" if IS_CONTROL else "zchunk"),
-        )
-        result = cluster.restart_node(origin)
-        log_line("restart:", result.returncode, result.output)
-        status = fetch_when_available(cluster, "/hello.txt", timeout=15)[0]
-        process_count = len(cluster.list_pids(origin))
+def test_restart_with_invalid_content_type_stops_origin(cluster):
+    origin = cluster.origins[0]
+    cluster.edit_config(
+        origin,
+        r"\Z",
+        '\n[http]\ncontent_types = { zck = "%s" }\n' % ("application/zchunk" if IS_CONTROL else "zchunk"),
+    )
+    result = cluster.restart_node(origin)
+    log_line("restart:", result.returncode, result.output)
+    status = fetch_when_available(cluster, "/hello.txt", timeout=15)[0]
+    process_count = len(cluster.list_pids(origin))
     assert status == 200, (
         f"`restart` exited with {result.returncode}; {process_count} origin processes run, and a request got status {status}"
     )

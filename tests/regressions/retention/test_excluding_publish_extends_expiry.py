@@ -8,7 +8,6 @@ Expected, and release 0.3.0: the image is removed. --control leaves out the quic
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.http_client import get_response_status
 from regressions.support.waiting import wait_until
 
@@ -16,11 +15,10 @@ OPTIONS = ["--prefix", "/debian", "--delete-after", "5s"]
 
 
 @pytest.mark.bug("W29")
-def test_excluding_publish_extends_expiry():
-    with Cluster() as cluster:
-        cluster.publish_files({"index": b"index", "iso": b"image"}, *OPTIONS)
-        cluster.publish_files({"index": b"index"}, *OPTIONS)
-        if not IS_CONTROL:
-            cluster.publish_files({"index": b"index"}, *OPTIONS, "--exclude", "/iso")
-        is_removed = wait_until(lambda: get_response_status(cluster, "/debian/iso") == 404, 30, 0.5)
+def test_excluding_publish_extends_expiry(cluster):
+    cluster.publish_files({"index": b"index", "iso": b"image"}, *OPTIONS)
+    cluster.publish_files({"index": b"index"}, *OPTIONS)
+    if not IS_CONTROL:
+        cluster.publish_files({"index": b"index"}, *OPTIONS, "--exclude", "/iso")
+    is_removed = wait_until(lambda: get_response_status(cluster, "/debian/iso") == 404, 30, 0.5)
     assert is_removed, f"a path kept for 5 s is {'removed' if is_removed else 'still served after 30 s'}"

@@ -10,22 +10,20 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.http_client import get_response_status
 
 OPTIONS = ["--prefix", "/mirror", "--delete-after", "5s"]
 
 
 @pytest.mark.bug("W29")
-def test_excluding_publish_restarts_expiry():
-    with Cluster() as cluster:
-        cluster.publish_files({"iso/old.iso": b"old", "pool/a.deb": b"a"}, *OPTIONS)
-        start_time = time.monotonic()
-        while time.monotonic() - start_time < 20:
-            print(cluster.publish_files({"iso/new.iso": b"new"}, *OPTIONS, "--exclude", "/pool").stdout, end="")
-            time.sleep(1)
-            if not IS_CONTROL:
-                print(cluster.publish_files({"pool/a.deb": b"a"}, *OPTIONS, "--exclude", "/iso").stdout, end="")
-            time.sleep(1)
-        status = get_response_status(cluster, "/mirror/iso/old.iso")
+def test_excluding_publish_restarts_expiry(cluster):
+    cluster.publish_files({"iso/old.iso": b"old", "pool/a.deb": b"a"}, *OPTIONS)
+    start_time = time.monotonic()
+    while time.monotonic() - start_time < 20:
+        print(cluster.publish_files({"iso/new.iso": b"new"}, *OPTIONS, "--exclude", "/pool").stdout, end="")
+        time.sleep(1)
+        if not IS_CONTROL:
+            print(cluster.publish_files({"pool/a.deb": b"a"}, *OPTIONS, "--exclude", "/iso").stdout, end="")
+        time.sleep(1)
+    status = get_response_status(cluster, "/mirror/iso/old.iso")
     assert status == 404, f"20 s after `--delete-after 5s` omitted it, the file has status {status}"

@@ -14,22 +14,20 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 
 
 @pytest.mark.manual
-def test_max_generations_expires_smallest_archives():
-    with Cluster() as cluster:
-        stem = "/pub-" if IS_CONTROL else "/pub/"
-        for index in range(300):
-            for version in (1, 2):
-                cluster.publish_files({"index": b"%d version %d" % (index, version)}, "--prefix", f"{stem}{index}")
-        for version in range(420):
-            cluster.publish_files({"Release": b"%d" % version}, "--prefix", "/debian")
-        time.sleep(2)
-        counts = collections.Counter(re.findall(r" at (/\S+)", cluster.run_command("history").output))
-        result = cluster.run_command("rollback", 2, "--prefix", f"{stem}0")
-        reduced_count = sum(counts[f"{stem}{index}"] < 2 for index in range(300))
-        assert result.returncode == 0, (
-            f"/debian keeps {counts['/debian']} of 420 generations; {reduced_count} small archives have lost one; the rollback of {stem}0 exits {result.returncode}"
-        )
+def test_max_generations_expires_smallest_archives(cluster):
+    stem = "/pub-" if IS_CONTROL else "/pub/"
+    for index in range(300):
+        for version in (1, 2):
+            cluster.publish_files({"index": b"%d version %d" % (index, version)}, "--prefix", f"{stem}{index}")
+    for version in range(420):
+        cluster.publish_files({"Release": b"%d" % version}, "--prefix", "/debian")
+    time.sleep(2)
+    counts = collections.Counter(re.findall(r" at (/\S+)", cluster.run_command("history").output))
+    result = cluster.run_command("rollback", 2, "--prefix", f"{stem}0")
+    reduced_count = sum(counts[f"{stem}{index}"] < 2 for index in range(300))
+    assert result.returncode == 0, (
+        f"/debian keeps {counts['/debian']} of 420 generations; {reduced_count} small archives have lost one; the rollback of {stem}0 exits {result.returncode}"
+    )

@@ -10,26 +10,24 @@ days.
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.commands import get_generation, run_checked
 from regressions.support.http_client import get_response_status
 
 
 @pytest.mark.bug("X8")
-def test_rollback_delete_after_keeps_secret():
-    with Cluster() as cluster:
-        files = {"index.txt": b"index", ".env": b"PASSWORD=1"}
-        cluster.publish_files(files, "--prefix", "/site")
-        generation = get_generation(cluster)
-        cluster.publish_files(files, "--prefix", "/site", "--include-secret", "*")
-        run_checked(
-            cluster,
-            "rollback",
-            generation,
-            "--prefix",
-            "/site",
-            "--hold",
-            *([] if IS_CONTROL else ["--delete-after", "3days"]),
-        )
-        status = get_response_status(cluster, "/site/.env")
-        assert status == 404, f"after a rollback to a generation without the secret, /site/.env gives {status}"
+def test_rollback_delete_after_keeps_secret(cluster):
+    files = {"index.txt": b"index", ".env": b"PASSWORD=1"}
+    cluster.publish_files(files, "--prefix", "/site")
+    generation = get_generation(cluster)
+    cluster.publish_files(files, "--prefix", "/site", "--include-secret", "*")
+    run_checked(
+        cluster,
+        "rollback",
+        generation,
+        "--prefix",
+        "/site",
+        "--hold",
+        *([] if IS_CONTROL else ["--delete-after", "3days"]),
+    )
+    status = get_response_status(cluster, "/site/.env")
+    assert status == 404, f"after a rollback to a generation without the secret, /site/.env gives {status}"

@@ -13,7 +13,6 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster
 from regressions.support.http_client import fetch_paths
 
 PACKAGE_PATH = "/debian/pool/a_1.deb"
@@ -25,18 +24,17 @@ def create_tree(version):
 
 
 @pytest.mark.bug("L62")
-def test_rollback_expires_returned_path():
-    with Cluster() as cluster:
-        deletion = ["--delete"] if IS_CONTROL else ["--delete-after", "30s"]
-        cluster.publish_files(create_tree(1), *PREFIX)
-        start_time = time.monotonic()
-        output = cluster.publish_files(create_tree(2), *PREFIX, *deletion).stdout
-        cluster.publish_files(create_tree(1), *PREFIX, *deletion)
-        generation = re.search(r"generation (\d+)", output)[1]
-        result = cluster.run_command("rollback", generation, *PREFIX, "--delete-after", "3days", "--hold")
-        require_condition(result.returncode == 0, result.output)
-        require_condition(time.monotonic() - start_time < 28, "the rollback ended after the expiry time")
-        print(cluster.run_command("ls", "-R", "/debian").stdout)
-        time.sleep(35)
-        outcomes = asyncio.run(fetch_paths(cluster, cluster.edges[0], {PACKAGE_PATH: b"version 1"}, [PACKAGE_PATH]))
-        assert outcomes == {"ok": 1}, f"{PACKAGE_PATH}, 35 s after rollback --delete-after 3days: {outcomes}"
+def test_rollback_expires_returned_path(cluster):
+    deletion = ["--delete"] if IS_CONTROL else ["--delete-after", "30s"]
+    cluster.publish_files(create_tree(1), *PREFIX)
+    start_time = time.monotonic()
+    output = cluster.publish_files(create_tree(2), *PREFIX, *deletion).stdout
+    cluster.publish_files(create_tree(1), *PREFIX, *deletion)
+    generation = re.search(r"generation (\d+)", output)[1]
+    result = cluster.run_command("rollback", generation, *PREFIX, "--delete-after", "3days", "--hold")
+    require_condition(result.returncode == 0, result.output)
+    require_condition(time.monotonic() - start_time < 28, "the rollback ended after the expiry time")
+    print(cluster.run_command("ls", "-R", "/debian").stdout)
+    time.sleep(35)
+    outcomes = asyncio.run(fetch_paths(cluster, cluster.edges[0], {PACKAGE_PATH: b"version 1"}, [PACKAGE_PATH]))
+    assert outcomes == {"ok": 1}, f"{PACKAGE_PATH}, 35 s after rollback --delete-after 3days: {outcomes}"

@@ -11,16 +11,14 @@ import re
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.http_client import fetch_path
 
 
 @pytest.mark.bug("L66")
-def test_rollback_to_first_immutable_publish():
-    with Cluster() as cluster:
-        options = ("--prefix", "/releases/app", "--immutable", "/releases/app" if IS_CONTROL else "/releases")
-        generation = re.search(r"generation (\d+)", cluster.publish_files({"1.tar": b"app"}, *options).stdout)[1]
-        cluster.publish_files({"1.tar": b"nightly"}, "--prefix", "/releases/nightly")
-        result = cluster.run_command("rollback", generation)
-        status = fetch_path(cluster, "/releases/nightly/1.tar")[0]
+def test_rollback_to_first_immutable_publish(cluster):
+    options = ("--prefix", "/releases/app", "--immutable", "/releases/app" if IS_CONTROL else "/releases")
+    generation = re.search(r"generation (\d+)", cluster.publish_files({"1.tar": b"app"}, *options).stdout)[1]
+    cluster.publish_files({"1.tar": b"nightly"}, "--prefix", "/releases/nightly")
+    result = cluster.run_command("rollback", generation)
+    status = fetch_path(cluster, "/releases/nightly/1.tar")[0]
     assert status == 200, f"rollback exited with {result.returncode}; the other job's file has status {status}"

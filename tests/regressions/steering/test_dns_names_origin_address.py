@@ -5,7 +5,6 @@ that name while the DNS server starts.
 Expected: "It never names an IP address that an origin has, even if an edge shares it".
 Got: 127.0.1.1 is in the answer.
 With --control, the lookup succeeds.
-Needs root, for its own network and mount namespaces.
 """
 
 import re

@@ -5,7 +5,6 @@ server starts.
 Expected, as in release 0.3.0: it names all three edges.
 Got: edge-0 is missing until every origin, and then every DNS server, has been restarted. `status` has no problem.
 With --control, origin-2 first has 127.0.2.1.
-Needs root, for its own network and mount namespaces.
 """
 
 import re

@@ -6,7 +6,6 @@ so that probes pass.
 Expected: no answer names edge-0 later than 1 s after `revoke` returns.
 Got: it is named for about 28 s (10 s per origin host name), although the revocation has reached the server.
 With --control, the resolver keeps answering.
-Needs root, for its own network and mount namespaces.
 """
 
 import subprocess

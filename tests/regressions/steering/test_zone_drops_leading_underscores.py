@@ -10,7 +10,6 @@ import json
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.steering import DnsServer, get_readiness
 from regressions.support.waiting import measure_wait_time
 
@@ -19,11 +18,8 @@ EXPECTED_NAMES, OTHER_NAMES = ["a.__b", "__c"], ["a.b", "c"]
 
 
 @pytest.mark.bug("B82")
-def test_zone_drops_leading_underscores():
-    with Cluster() as cluster:
-        server = DnsServer(cluster, extra_config=f"records = {json.dumps(ENTRIES)}").start_server()
-        measure_wait_time(lambda: get_readiness(cluster, server.node)[0], 60)
-        names = [
-            name for name in EXPECTED_NAMES + OTHER_NAMES if server.send_query(f"{name}.mirror.example", "TXT").answer
-        ]
+def test_zone_drops_leading_underscores(cluster):
+    server = DnsServer(cluster, extra_config=f"records = {json.dumps(ENTRIES)}").start_server()
+    measure_wait_time(lambda: get_readiness(cluster, server.node)[0], 60)
+    names = [name for name in EXPECTED_NAMES + OTHER_NAMES if server.send_query(f"{name}.mirror.example", "TXT").answer]
     assert names == EXPECTED_NAMES, f"TXT records are at {names}, expected {EXPECTED_NAMES}"

@@ -12,7 +12,6 @@ import json
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.steering import DnsServer, get_readiness
 from regressions.support.waiting import measure_wait_time
 
@@ -26,16 +25,15 @@ CONTROL_CASES = [(f"a TXT {expected[0]}", "TXT", expected) for _, _, expected in
 
 
 @pytest.mark.bug("W18")
-def test_zone_records_misread():
-    with Cluster() as cluster:
-        wrong_count, cases = 0, CONTROL_CASES if IS_CONTROL else CASES
-        for line, record_type, expected in cases:
-            server = DnsServer(cluster, extra_config=f"records = {json.dumps([line])}").start_server()
-            measure_wait_time(lambda: server.process.poll() is not None or get_readiness(cluster, server.node)[0], 10)
-            if server.process.poll() is None:
-                response = server.send_query("a.mirror.example", record_type)
-                records = sorted(record.to_text() for rrset in response.answer + response.authority for record in rrset)
-                wrong_count += records != expected
-                print(f"typed:  {line!r}\nserved: {' | '.join(records)}")
-            cluster.kill_node(server.node)
+def test_zone_records_misread(cluster):
+    wrong_count, cases = 0, CONTROL_CASES if IS_CONTROL else CASES
+    for line, record_type, expected in cases:
+        server = DnsServer(cluster, extra_config=f"records = {json.dumps([line])}").start_server()
+        measure_wait_time(lambda: server.process.poll() is not None or get_readiness(cluster, server.node)[0], 10)
+        if server.process.poll() is None:
+            response = server.send_query("a.mirror.example", record_type)
+            records = sorted(record.to_text() for rrset in response.answer + response.authority for record in rrset)
+            wrong_count += records != expected
+            print(f"typed:  {line!r}\nserved: {' | '.join(records)}")
+        cluster.kill_node(server.node)
     assert wrong_count == 0, f"{wrong_count} of {len(cases)} records were accepted and served with other data"

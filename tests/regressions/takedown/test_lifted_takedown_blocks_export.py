@@ -10,22 +10,20 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL
-from regressions.support.cluster import Cluster
 from regressions.support.commands import run_checked
 
 
 @pytest.mark.bug("B53")
-def test_lifted_takedown_blocks_export():
-    with Cluster() as cluster:
-        cluster.publish_files({"disputed": b"disputed content", "intact": b"intact content"})
-        generation = cluster.publish_files({"index": b"index"}).stdout.split()[1]
-        run_checked(cluster, "takedown", "/disputed")
-        cluster.publish_files({"disputed": b"corrected content"})
-        time.sleep(3)
-        if not IS_CONTROL:
-            run_checked(cluster, "takedown", "--lift", run_checked(cluster, "takedown", "--list").stdout.split()[0])
-        directory = cluster.directory / "export"
-        result = cluster.run_command("export", directory, "--generation", generation, "--timeout", "5s")
-        print(result.output)
-        names = sorted(path.name for path in directory.iterdir())
-        assert names == ["hello.txt", "index", "intact"], f"`export` exits with {result.returncode} and writes {names}"
+def test_lifted_takedown_blocks_export(cluster):
+    cluster.publish_files({"disputed": b"disputed content", "intact": b"intact content"})
+    generation = cluster.publish_files({"index": b"index"}).stdout.split()[1]
+    run_checked(cluster, "takedown", "/disputed")
+    cluster.publish_files({"disputed": b"corrected content"})
+    time.sleep(3)
+    if not IS_CONTROL:
+        run_checked(cluster, "takedown", "--lift", run_checked(cluster, "takedown", "--list").stdout.split()[0])
+    directory = cluster.directory / "export"
+    result = cluster.run_command("export", directory, "--generation", generation, "--timeout", "5s")
+    print(result.output)
+    names = sorted(path.name for path in directory.iterdir())
+    assert names == ["hello.txt", "index", "intact"], f"`export` exits with {result.returncode} and writes {names}"

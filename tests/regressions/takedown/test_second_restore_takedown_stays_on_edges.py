@@ -10,37 +10,36 @@ from pathlib import Path
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.cluster import MIB, create_content
 from regressions.support.commands import restore_site, run_checked
 from regressions.support.http_client import fetch_when_available
 
 
 @pytest.mark.bug("X28")
-def test_second_restore_takedown_stays_on_edges():
+def test_second_restore_takedown_stays_on_edges(cluster):
     content = create_content("b", 3 * MIB)
 
-    with Cluster() as cluster:
-        directory = cluster.directory / "backup"
+    directory = cluster.directory / "backup"
 
-        def is_cached():
-            return any(
-                content[2 * MIB + 100 :][:64] in path.read_bytes()
-                for path in Path(cluster.edges[0]["data_directory"]).rglob("*")
-                if path.is_file()
-            )
+    def is_cached():
+        return any(
+            content[2 * MIB + 100 :][:64] in path.read_bytes()
+            for path in Path(cluster.edges[0]["data_directory"]).rglob("*")
+            if path.is_file()
+        )
 
-        cluster.publish_files({"a": b"a", "b": content})
-        run_checked(cluster, "backup", directory)
-        if not IS_CONTROL:
-            restore_site(cluster, directory)
-        run_checked(cluster, "takedown", "/a")
-        for _ in range(5):
-            fetch_when_available(cluster, "/b")
-        time.sleep(11)
-        require_condition(is_cached(), "/b is not on the edge's disk")
-        restore_site(cluster, directory, "--takedown", "/a", "--takedown", "/b")
-        time.sleep(16)
-        has_content = is_cached()
+    cluster.publish_files({"a": b"a", "b": content})
+    run_checked(cluster, "backup", directory)
+    if not IS_CONTROL:
+        restore_site(cluster, directory)
+    run_checked(cluster, "takedown", "/a")
+    for _ in range(5):
+        fetch_when_available(cluster, "/b")
+    time.sleep(11)
+    require_condition(is_cached(), "/b is not on the edge's disk")
+    restore_site(cluster, directory, "--takedown", "/a", "--takedown", "/b")
+    time.sleep(16)
+    has_content = is_cached()
     assert not has_content, (
         f"16 s after the restore, the content is {'still' if has_content else 'not'} on the edge's disk"
     )
