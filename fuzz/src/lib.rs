@@ -6,6 +6,7 @@ mod cidr_map;
 mod client_rules;
 mod frames;
 mod http_request;
+mod join_token;
 mod manifest;
 mod network_list;
 mod verified_stream;
@@ -26,7 +27,7 @@ macro_rules! list_targets {
     };
 }
 
-pub static TARGETS: [Target; 8] = list_targets!(catalog_snapshot cidr_map client_rules frames http_request manifest network_list verified_stream);
+pub static TARGETS: [Target; 9] = list_targets!(catalog_snapshot cidr_map client_rules frames http_request join_token manifest network_list verified_stream);
 
 #[test]
 fn targets_hold_on_mutations_of_their_seeds() {

@@ -72,6 +72,11 @@ impl Authority {
         Ok((key.serialize_pem(), key.subject_public_key_info().into()))
     }
 
+    /// Returns the DER `SubjectPublicKeyInfo` of a PEM private key.
+    pub fn derive_public_key(private_key_pem: &str) -> anyhow::Result<Vec<u8>> {
+        Ok(KeyPair::from_pem(private_key_pem)?.subject_public_key_info())
+    }
+
     pub fn private_key_pem(&self) -> String {
         self.issuer.key().serialize_pem()
     }
@@ -118,7 +123,7 @@ impl Authority {
     }
 
     /// Returns a PEM certificate for `public_key`, a DER-encoded `SubjectPublicKeyInfo`.
-    fn issue_certificate(
+    pub fn issue_certificate(
         &self,
         role: Role,
         name: &str,

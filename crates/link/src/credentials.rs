@@ -28,6 +28,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::{
     ClusterRequirement, Endpoint, ExpectedCluster, OutgoingSocket, PeerIdentity, Role,
     UPGRADE_INSTRUCTION, digest,
+    join::JOIN_ALPN,
     resolver::{connect_to_any, resolve_address},
     trust::TrustStore,
 };
@@ -61,6 +62,13 @@ impl Protocol {
             Self::Fill => "splitkey-fill/1",
         }
     }
+}
+
+/// A connection to a link port, after its handshake.
+pub(crate) enum Accepted {
+    Node(Protocol, PeerIdentity, ServerStream),
+    /// Its client has no certificate, and may use only the [join](crate::join) protocol.
+    Stranger(ServerStream),
 }
 
 /// Paths of a credential's PEM files.
@@ -120,6 +128,7 @@ struct TlsConfigs {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     public_server: Arc<ServerConfig>,
+    join_server: Arc<ServerConfig>,
 }
 
 impl Credentials {
@@ -170,6 +179,7 @@ impl Credentials {
         let server = create_server(trust.verifier.clone(), &Protocol::ALL.map(Protocol::alpn))?;
         let public_server =
             create_server(WebPkiClientVerifier::no_client_auth(), &[digest::BLOB_ALPN])?;
+        let join_server = create_server(WebPkiClientVerifier::no_client_auth(), &[JOIN_ALPN])?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(trust.roots.clone())
@@ -182,6 +192,7 @@ impl Credentials {
             client: Arc::new(client),
             server,
             public_server,
+            join_server,
         };
         Ok(Self {
             configs: watch::Sender::new(Arc::new(configs)),
@@ -362,23 +373,40 @@ impl Credentials {
         &self,
         socket: TcpStream,
     ) -> anyhow::Result<(Protocol, PeerIdentity, ServerStream)> {
+        match self.accept_client(socket, false).await? {
+            Accepted::Node(protocol, peer, stream) => Ok((protocol, peer, stream)),
+            Accepted::Stranger(_) => anyhow::bail!("the peer sent no certificate"),
+        }
+    }
+
+    /// With `allows_join`, a client that offers only the join protocol needs no certificate.
+    pub(crate) async fn accept_client(
+        &self,
+        socket: TcpStream,
+        allows_join: bool,
+    ) -> anyhow::Result<Accepted> {
         configure_socket(&socket)?;
         let handshake = async {
             let start = tokio_rustls::LazyConfigAcceptor::new(Default::default(), socket).await?;
+            if allows_join
+                && (start.client_hello().alpn().into_iter().flatten()).eq([JOIN_ALPN.as_bytes()])
+            {
+                let config = self.configs.borrow().join_server.clone();
+                return Ok(Accepted::Stranger(start.into_stream(config).await?));
+            }
             let offer = parse_alpn_offer(start.client_hello().alpn().into_iter().flatten());
             // The handshake runs for an unknown protocol too, so that the peer gets the alert.
             let config = self.configs.borrow().server.clone();
             let stream = start.into_stream(config).await;
-            anyhow::Ok((offer?, stream?))
+            let ((protocol, expected_cluster), stream) = (offer?, stream?);
+            select_congestion_control(stream.get_ref().0, protocol);
+            let peer = PeerIdentity {
+                expected_cluster,
+                ..self.identify_peer(stream.get_ref().1)?
+            };
+            Ok(Accepted::Node(protocol, peer, stream))
         };
-        let ((protocol, expected_cluster), stream) =
-            timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-        select_congestion_control(stream.get_ref().0, protocol);
-        let peer = PeerIdentity {
-            expected_cluster,
-            ..self.identify_peer(stream.get_ref().1)?
-        };
-        Ok((protocol, peer, stream))
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
     fn identify_peer(&self, session: &rustls::CommonState) -> anyhow::Result<PeerIdentity> {

@@ -17,6 +17,7 @@ pub mod fleet;
 pub mod frame;
 mod grant;
 mod identity;
+pub mod join;
 mod listener;
 mod listener_set;
 pub mod origin_membership;

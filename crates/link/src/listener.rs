@@ -16,6 +16,8 @@ use tokio::{
 use crate::{
     Credentials, Listener, Listeners, PeerIdentity, Protocol, Rate, RateLimiter, Role,
     ServerStream,
+    credentials::Accepted,
+    join::JoinServer,
     rpc::{Routes, RpcServer},
 };
 
@@ -28,6 +30,7 @@ const MAX_ADDRESS_COUNT: usize = 16_384;
 pub struct NodeListener {
     listener: Listener,
     credentials: Credentials,
+    join_server: Option<JoinServer>,
 }
 
 impl NodeListener {
@@ -35,7 +38,14 @@ impl NodeListener {
         Self {
             listener,
             credentials,
+            join_server: None,
         }
+    }
+
+    /// Lets clients without a certificate reach `server`.
+    pub fn with_join_server(mut self, server: JoinServer) -> Self {
+        self.join_server = Some(server);
+        self
     }
 
     /// For a process that has no successor. Must be called on a tokio runtime.
@@ -67,6 +77,7 @@ impl NodeListener {
         };
         let server = Arc::new(Server {
             credentials: self.credentials,
+            join_server: self.join_server,
             rpc: Arc::new(RpcServer::new(routes, is_revoked)),
             handle_stream: Box::new(handle_stream),
         });
@@ -101,6 +112,7 @@ impl NodeListener {
 
 struct Server {
     credentials: Credentials,
+    join_server: Option<JoinServer>,
     rpc: Arc<RpcServer>,
     handle_stream: Box<dyn Fn(Protocol, PeerIdentity, ServerStream) + Send + Sync>,
 }
@@ -111,7 +123,13 @@ impl Server {
         socket: TcpStream,
         handshake_permit: OwnedSemaphorePermit,
     ) -> anyhow::Result<()> {
-        let (protocol, peer, stream) = self.credentials.accept(socket).await?;
+        let accepting = (self.credentials).accept_client(socket, self.join_server.is_some());
+        let (protocol, peer, stream) = match (accepting.await?, &self.join_server) {
+            (Accepted::Node(protocol, peer, stream), _) => (protocol, peer, stream),
+            // A stranger counts as a handshake until its connection ends.
+            (Accepted::Stranger(stream), Some(server)) => return server.serve_stream(stream).await,
+            (Accepted::Stranger(_), None) => bail!("this node issues no certificates"),
+        };
         drop(handshake_permit);
         // An edge learns of its revocation from the 403 that each request gets, until the
         // connection's first periodic check closes it.
