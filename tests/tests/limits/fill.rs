@@ -92,7 +92,7 @@ fn unread_segment_responses_hold_bounded_memory_at_a_peer_and_an_origin() -> Res
     let content = Content::new("/image", 1).generate_bytes(0, IMAGE_SIZE as usize);
     let segments = Segment::list(BlobRef::from_content(&content)).collect::<Vec<_>>();
 
-    // Each connection's buffers admit some responses, and no more is ever read.
+    // An unread response stalls its connection, so each connection yields at least one head.
     let runtime = tokio::runtime::Runtime::new()?;
     let (head_sender, head_receiver) = std::sync::mpsc::channel();
     run_flood(&cluster, MAX_MEMORY_GROWTH, || {
@@ -100,7 +100,7 @@ fn unread_segment_responses_hold_bounded_memory_at_a_peer_and_an_origin() -> Res
             (peer, Role::Edge),
             (misused_config.origins[0].clone(), Role::Origin),
         ] {
-            let clients = [(); 4].map(|()| Client::new(credentials.clone()));
+            let clients = [(); 48].map(|()| Client::new(credentials.clone()));
             for (segment, client) in segments
                 .iter()
                 .cycle()

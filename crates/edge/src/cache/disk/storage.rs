@@ -44,7 +44,7 @@ pub(super) const BLOCK_SIZE: usize = 4096;
 const CHECKSUM_MARKER: [u8; 16] = *b"\0slot checksums\0";
 const FIRST_RECORD_OFFSET: u32 = TABLE_SIZE + BLOCK_SIZE as u32;
 const OPEN_FILE_COUNT: usize = 192;
-/// Left to the previous process in a restart in place. One of release 0.2 overwrites existing packs.
+/// Left to the previous process in a restart in place.
 const RESERVED_PACK_ID_COUNT: u32 = 8192;
 
 pub(super) type PackId = u32;
