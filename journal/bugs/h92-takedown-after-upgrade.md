@@ -13,4 +13,4 @@
 - **Cost:** The content stays on that origin until the replaced process exits, as after any other restart.
 - **Test:** `scripts/test-regressions H92`, which fails without the fix.
 
-Closed: edges before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.
+Closed: edges before 0.4.0 [are refused](../supported-releases.md). With a newer edge the two cases still failed, for another cause: an origin that accepts a download with all its tags pinned nothing. An attached connection now pins its blob.

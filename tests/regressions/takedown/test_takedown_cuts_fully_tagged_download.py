@@ -1,11 +1,9 @@
-"""AVL-1, EXC-21 (H92): a takedown after an upgrade in place must not cut a download whose 0.4.0 edge has all tags.
+"""AVL-1, EXC-21 (H92): a takedown after a restart in place must not cut a download whose edge has all its tags.
 
 Trigger: the only origin is upgraded from release 0.4.0. The edge, which has all of a download's tags but not its
-content, leaves the replaced process, which exits. The file is then taken down.
-Expected: the download finishes. The content is then deleted.
---restart upgrades the origin before the download, too. --control takes nothing down. Needs `$SPLITKEY_0_4`.
-
-The bug was found with an earlier release in the place of 0.4.0.
+content, moves it to the successor, and the replaced process exits. The file is then taken down.
+Expected: the download finishes. The content is then deleted. Got: the successor does not pin the blob, so the client is reset.
+--restart upgrades the origin before the download, too. --control takes nothing down.
 """
 
 import os
@@ -22,8 +20,8 @@ from regressions.support.http_client import SlowDownload
 from regressions.support.waiting import measure_wait_time
 
 
-@pytest.mark.bug("H92", xfail=True, strict=False)
-@pytest.mark.bug("H92", "--restart", xfail=True, strict=False)
+@pytest.mark.bug("H92")
+@pytest.mark.bug("H92", "--restart")
 def test_takedown_cuts_fully_tagged_download():
     content = create_content(1, MIB) * 200
 

@@ -13,7 +13,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster, create_content, get_release_binary
-from regressions.support.commands import run_checked
+from regressions.support.commands import run_checked, upgrade_stopped_site
 from regressions.support.disks import flip_bit, is_on_disk
 from regressions.support.http_client import fetch_paths
 from regressions.support.waiting import measure_wait_time
@@ -47,9 +47,7 @@ def test_takedown_misses_corrupt_segment_id():
         cluster.kill_node(edge)
         for path, offset in [] if IS_CONTROL else list_used_slots(edge):
             flip_bit(path, offset)
-        cluster.program = BINARY
-        cluster.start_node(edge)
-        cluster.wait_until_ready(edge)
+        upgrade_stopped_site(cluster, BINARY)
         run_checked(cluster, "takedown", "/leaked.key")
         is_deleted = measure_wait_time(lambda: not is_on_disk(edge, content), TIMEOUT, interval=0.1) is not None
     assert is_deleted, f"the edge deleted the content within {TIMEOUT} s of its takedown: {is_deleted}"

@@ -9,6 +9,7 @@ use splitkey_admin_api::{
 };
 use splitkey_catalog::FreshState;
 use splitkey_link::frame::{Attach, CloseReason, ConnectionId, OriginFrame};
+use splitkey_store::BlobPin;
 use splitkey_tagging::{DescriptorUse, StreamId, TagHandle};
 
 use super::{
@@ -42,6 +43,9 @@ pub(super) struct Attached {
     pub output: RecordOutput,
     descriptor: DescriptorUse,
     request: Attach,
+    /// Held from the acceptance, because the edge may still have to fill the content of records that it
+    /// already has. The stream pins only that of later records.
+    pin: Option<BlobPin>,
     client: ClientShare,
     /// For `record`, and the stream's copy of the descriptor's parts.
     memory: Reservation,
@@ -84,6 +88,7 @@ impl Attached {
             sent_bytes: 0,
             descriptor,
             request,
+            pin: None,
             memory: client.create_reservation(Resource::Memory),
             client,
             token,
@@ -150,6 +155,8 @@ impl Attached {
         handle.limit_outage_reserve(stream.id, Box::new(permit));
         handle.report_drained(stream.id, self.output.lengths.drained, context.now);
         self.phase = Phase::Tagging(stream.id);
+        let blob = self.descriptor.get_descriptor().get_blob();
+        self.pin = Some(context.environment.store.pin(blob));
         self.output.lengths.queued += stream.length;
         self.output.range_ends = stream.range_ends;
         peer.output
