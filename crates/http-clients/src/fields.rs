@@ -56,7 +56,10 @@ impl Name {
             _ => &[],
         };
         (candidates.iter())
-            .find(|(candidate, _)| text.eq_ignore_ascii_case(candidate))
+            .find(|(candidate, _)| {
+                // No token character but a capital becomes a letter or a hyphen by this bit.
+                (text.bytes().zip(candidate.bytes())).all(|(byte, lower)| byte | 0x20 == lower)
+            })
             .map_or(Other, |(_, name)| *name)
     }
 }

@@ -96,8 +96,8 @@ fn may_be_library(fields: &Fields, parser: Parser) -> bool {
     // A cache needs the length to answer ranges.
     !fields.contains(Intermediary)
         && (!fields.has_squid_order() || is_library_behind_squid(fields, parser))
-        && !is_other_client(fields, parser)
         && resembles_library(fields, parser)
+        && !is_other_client(fields, parser)
 }
 
 /// squid never ends a chunked 206, and hides a cut chunked body from an HTTP/1.0 client, so resemblance
@@ -129,11 +129,13 @@ fn is_other_client(fields: &Fields, parser: Parser) -> bool {
     let is_aria2 = fields.contains(WantDigest)
         || (fields.headers.iter())
             .any(|header| header.value.ends_with(b"application/metalink+xml"));
-    // wget accepts an incomplete chunk. Java never puts `Host` first or capitalizes `Connection`'s value.
+    // wget accepts an incomplete chunk. Java never puts `Host` first, and the `Connection` that it puts
+    // after `Host` has a value in lower case.
     let is_wget = parser != Parser::Urllib3
         && fields.has_wget_order()
         && (fields.starts_with_host()
-            || matches!(fields.get_value(Connection), b"Keep-Alive" | b"Close"));
+            || (fields.get_index(Host) < fields.get_index(Connection)
+                && matches!(fields.get_value(Connection), b"Keep-Alive" | b"Close")));
     !is_python && (is_aria2 || is_wget || matches!(parser, Parser::Borrowed | Parser::Curl))
 }
 

@@ -114,13 +114,28 @@ static PROGRAMS: &[Program] = &[
     define_program("bundler/",         Parser::Borrowed, NONE),
 ];
 
+/// For each byte, a bit for each row of `PROGRAMS` whose prefix starts with it in lower case.
+static ROWS_BY_INITIAL: [u64; 256] = {
+    let (mut rows, mut index) = ([0; 256], 0);
+    while index < PROGRAMS.len() {
+        let initial = PROGRAMS[index].agent_prefix.as_bytes()[0].to_ascii_lowercase();
+        rows[initial as usize] |= 1 << index;
+        index += 1;
+    }
+    rows
+};
+
 impl Program {
     pub fn find(user_agent: &[u8]) -> Option<&'static Self> {
-        let initial = user_agent.first()?.to_ascii_lowercase();
-        PROGRAMS.iter().find(|program| {
-            program.agent_prefix.as_bytes()[0].to_ascii_lowercase() == initial
-                && has_agent_prefix(user_agent, program.agent_prefix)
-        })
+        let mut rows = ROWS_BY_INITIAL[usize::from(user_agent.first()?.to_ascii_lowercase())];
+        while rows != 0 {
+            let program = &PROGRAMS[rows.trailing_zeros() as usize];
+            if has_agent_prefix(user_agent, program.agent_prefix) {
+                return Some(program);
+            }
+            rows &= rows - 1;
+        }
+        None
     }
 
     /// A name in another case is another program's, which may use any library.

@@ -45,6 +45,7 @@ fn libraries_that_ignore_truncation_get_chunks() {
             "Host: h|Accept-Encoding: identity",
             "User-Agent: tool|Host: h|Accept: */*|Connection: keep-alive",
             "User-Agent: tool|Accept: */*|Accept-Encoding: identity|Host: h|Connection: keep-alive",
+            "User-Agent: tool|Accept: */*|Accept-Encoding: gzip|Connection: Keep-Alive|Host: h",
             // Both urllib and `wget -N` can send these.
             "Host: h|If-Modified-Since: d|User-Agent: Wget/1.21|Accept: */*|Accept-Encoding: identity|Connection: close",
             &format!("User-Agent: python-requests/2.28|Accept: */*|{SQUID}"),

@@ -6,6 +6,7 @@ Expected: 304s and exit 0, as with release 0.3.0. Got: each file gets 200, which
 fills the files, and the later requests get 503 because of that fill.
 
 --recent publishes the files directly after their modification.
+--override has the site's settings give wget its 304s.
 --control dates the files a day before their publish.
 """
 
@@ -17,6 +18,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content, write_files
+from regressions.support.commands import apply_settings
 from regressions.support.programs import run_text_program
 
 AGE_SECONDS = 86_400 if IS_CONTROL else 0 if "--recent" in ARGUMENTS else 600
@@ -24,6 +26,7 @@ AGE_SECONDS = 86_400 if IS_CONTROL else 0 if "--recent" in ARGUMENTS else 600
 
 @pytest.mark.bug("H78")
 @pytest.mark.bug("H78", "--recent", xfail=True, strict=False)
+@pytest.mark.bug("H78", "--recent", "--override")
 def test_current_wget_mirror_causes_fill():
     MEGABITS_PER_SECOND = next(filter(str.isdigit, ARGUMENTS), "500")
 
@@ -33,6 +36,8 @@ def test_current_wget_mirror_causes_fill():
             write_files(source, {f"nightly/{index}.tar": create_content(index, 8 * MIB)})
             os.utime(source / f"nightly/{index}.tar", (time.time() - AGE_SECONDS,) * 2)
         require_condition(cluster.run_command("publish", source).returncode == 0, "publish failed")
+        if "--override" in ARGUMENTS:
+            apply_settings(cluster, '[[location]]\nprefix = "/"\nclient = [{ compares_size = false }]\n')
         shutil.move(source, output_directory)
         options = ["--mirror", "--no-parent", "--no-host-directories", "--no-proxy", "-P", output_directory]
         url = f"https://localhost:{cluster.edges[0]['port']}/nightly/"

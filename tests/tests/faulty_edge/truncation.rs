@@ -98,7 +98,7 @@ fn python_detects_truncation() -> Result<()> {
             "import os, requests, sys, urllib3\nfrom http.client import HTTPSConnection\n\
              from shutil import copyfileobj\nfrom urllib.request import Request, urlopen\n\
              url, file = sys.argv[1], open('data', 'wb')\n{statements}\n\
-             assert 'Content-Length' not in r.headers\nfile.close()"
+             assert r.headers['Transfer-Encoding'] == 'chunked'\nfile.close()"
         )
     });
     check_scripts("/usr/bin/python3", "-c", &scripts)

@@ -1,0 +1,23 @@
+"""HTTP-12: a range that cannot be a resumption gets the resume guard's 412.
+
+Trigger: curl reads the first or the last bytes of a file whose URL has had other content. --control never replaces it.
+Expected, as from nginx: those bytes.
+"""
+
+import pytest
+
+from regressions.support.case import IS_CONTROL
+from regressions.support.cluster import MIB, create_content
+from regressions.support.programs import run_program
+
+
+@pytest.mark.bug("B100")
+def test_header_read_is_refused(cluster):
+    content, output_path = create_content(2, 3 * MIB), cluster.directory / "part"
+    if not IS_CONTROL:
+        cluster.publish_files({"image.zip": create_content(1, 3 * MIB)})
+    cluster.publish_files({"image.zip": content})
+    command = ["curl", "-fsS", "--noproxy", "*", "--cacert", cluster.ca_certificate, "-o", output_path]
+    for byte_range, expected_bytes in ("0-511", content[:512]), ("0-1048575", content[:MIB]), ("-22", content[-22:]):
+        result = run_program(*command, "-r", byte_range, f"https://localhost:{cluster.edges[0]['port']}/image.zip")
+        assert result.returncode == 0 and output_path.read_bytes() == expected_bytes, f"{byte_range}: {result.output}"
