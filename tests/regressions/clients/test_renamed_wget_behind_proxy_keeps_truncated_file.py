@@ -6,44 +6,24 @@ Expected: the whole file, as at the site itself. Got: 304 and exit 0, because th
 the origin recognizes wget. --control cuts 2 s after that second.
 """
 
-import os
-import re
 import time
-from email.utils import parsedate_to_datetime
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, require_condition
+from regressions.support.case import IS_CONTROL
 from regressions.support.cluster import MIB, create_content
 from regressions.support.programs import run_program, start_splitkey_proxy
 from regressions.support.tcp_proxies import TruncatingProxy
+from regressions.support.wget import cut_wget_at_last_modified
 
 
 @pytest.mark.bug("W53")
 def test_renamed_wget_behind_proxy_keeps_truncated_file(cluster):
     proxy_port = start_splitkey_proxy(cluster, "--edge", cluster.edges[0]["https_address"], "localhost")
     content, proxy = create_content(1, 2 * MIB), TruncatingProxy(proxy_port)
-    url, path = f"http://127.0.0.1:{proxy.port}/image", cluster.directory / "image"
+    url = f"http://127.0.0.1:{proxy.port}/image"
     command = ["wget", "-N", "--user-agent=Mozilla/5.0", "--tries=1", url]
-    for _ in range(5):
-        path.unlink(missing_ok=True)
-        generation = re.search(
-            r"generation (\d+)",
-            cluster.publish_files({"image": content, "counter": os.urandom(8)}).output,
-            re.IGNORECASE,
-        )[1]
-        cluster.publish_files({"image": b"faulty"})
-        result = cluster.run_command("rollback", generation)
-        require_condition(result.returncode == 0, result.output)
-        date = run_program("curl", "-sI", "-o", "/dev/null", "-w", "%header{last-modified}", url).output
-        last_modified = parsedate_to_datetime(date).timestamp()
-        time.sleep(max(0, last_modified + 2 * IS_CONTROL + 0.05 - time.time()))
-        proxy.schedule_cuts(MIB)
-        require_condition(run_program(*command, cwd=cluster.directory).returncode == 4, "the first run was not cut")
-        if IS_CONTROL or int(path.stat().st_mtime) == last_modified:
-            break
-    else:
-        require_condition(False, "no cut fell into the second of Last-Modified")
+    path = cut_wget_at_last_modified(cluster, proxy, command, content, delay_seconds=2 * IS_CONTROL)
     time.sleep(2)
     result = run_program(*command, cwd=cluster.directory)
     saved = path.read_bytes()

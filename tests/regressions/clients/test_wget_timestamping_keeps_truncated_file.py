@@ -4,53 +4,23 @@ Steps: a rollback dates the file with the time of the publish; wget is cut in th
 Expected: the whole file or a failure. Got: 304 and exit 0. --control cuts 2 s after that second.
 """
 
-import os
-import re
 import time
-from email.utils import parsedate_to_datetime
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, require_condition
+from regressions.support.case import IS_CONTROL
 from regressions.support.cluster import MIB, create_content
 from regressions.support.programs import run_program
 from regressions.support.tcp_proxies import TruncatingProxy
+from regressions.support.wget import cut_wget_at_last_modified
 
 
 @pytest.mark.bug("W24")
 def test_wget_timestamping_keeps_truncated_file(cluster):
     content, proxy = create_content(1, 2 * MIB), TruncatingProxy(cluster.edges[0]["port"])
-    url, path = f"https://localhost:{proxy.port}/image", cluster.directory / "image"
+    url = f"https://localhost:{proxy.port}/image"
     command = ["wget", "-N", "--tries=1", "--ca-certificate", cluster.ca_certificate, url]
-    for _ in range(5):
-        path.unlink(missing_ok=True)
-        generation = re.search(
-            r"generation (\d+)",
-            cluster.publish_files({"image": content, "counter": os.urandom(8)}).output,
-            re.IGNORECASE,
-        )[1]
-        cluster.publish_files({"image": b"faulty"})
-        result = cluster.run_command("rollback", generation)
-        require_condition(result.returncode == 0, result.output)
-        date = run_program(
-            "curl",
-            "-sI",
-            "-o",
-            "/dev/null",
-            "-w",
-            "%header{last-modified}",
-            "--cacert",
-            cluster.ca_certificate,
-            url,
-        ).output
-        last_modified = parsedate_to_datetime(date).timestamp()
-        time.sleep(max(0, last_modified + 2 * IS_CONTROL + 0.05 - time.time()))
-        proxy.schedule_cuts(MIB)
-        require_condition(run_program(*command, cwd=cluster.directory).returncode == 4, "the first run was not cut")
-        if IS_CONTROL or int(path.stat().st_mtime) == last_modified:
-            break
-    else:
-        require_condition(False, "no cut fell into the second of Last-Modified")
+    path = cut_wget_at_last_modified(cluster, proxy, command, content, delay_seconds=2 * IS_CONTROL)
     time.sleep(2)
     result = run_program(*command, cwd=cluster.directory)
     saved = path.read_bytes()

@@ -7,36 +7,16 @@ proxy's receive window. With --control, apt connects to the edge over the same l
 
 import contextlib
 import hashlib
-import select
-import socket
 import subprocess
-import threading
-import time
 
 import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL
 from regressions.support.cluster import KIB, Cluster, create_content
 from regressions.support.programs import start_splitkey_proxy
-from regressions.support.tcp_proxies import TruncatingProxy
+from regressions.support.shared_link import SharedLink
 
 BYTES_PER_SECOND, TIMEOUT_SECONDS = 125_000, 160
-
-
-class SharedLink(TruncatingProxy):
-    """Forwards one packet of each connection in turn, like a fair queue, and loses none."""
-
-    lock, idle_time = threading.Lock(), 0
-
-    def forward_connection(self, client):
-        client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, int(ARGUMENTS[0]) * KIB)
-        with client, contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as server:
-            while data := (source := select.select([client, server], [], [])[0][0]).recv(1400):
-                if source is server:
-                    with self.lock:
-                        due_time = self.idle_time = max(self.idle_time, time.monotonic()) + len(data) / BYTES_PER_SECOND
-                    time.sleep(max(0, due_time - time.monotonic()))
-                (server if source is client else client).sendall(data)
 
 
 @pytest.mark.bug("H121", "2048")
@@ -44,7 +24,9 @@ def test_proxy_discards_read_ahead():
     with Cluster() as cluster:
         files = {f"{index}.deb": create_content(index, 1900 * KIB) for index in range(10)}
         cluster.publish_files(files)
-        link_port = SharedLink(cluster.edges[0]["port"]).port
+        link_port = SharedLink(
+            cluster.edges[0]["port"], BYTES_PER_SECOND, send_buffer_size=int(ARGUMENTS[0]) * KIB
+        ).port
         proxy_port = start_splitkey_proxy(cluster, "--edge", f"127.0.0.1:{link_port}", "localhost")
         url = f"https://localhost:{link_port}" if IS_CONTROL else f"http://127.0.0.1:{proxy_port}"
         command = [

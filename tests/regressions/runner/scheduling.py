@@ -16,7 +16,7 @@ from regressions.runner.costs import Cost, read_costs
 # Most cases sleep, so the budget below limits the load, not the number of workers.
 WORKERS_PER_CORE = 2
 # The running cases together may use this fraction of the cores and of the memory. The rest absorbs their bursts.
-BUDGET_FRACTION = 0.5
+BUDGET_FRACTION = 0.4
 SLOT_COUNT = 1024
 UNRECORDED_COST = Cost(seconds=30, cpu_seconds=15, memory_mib=1024)
 COSTS = read_costs()
