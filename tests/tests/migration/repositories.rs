@@ -177,6 +177,18 @@ fn skopeo_copies_tags_of_a_static_registry() -> Result<()> {
             empty_archive
         );
     }
+    let mut entry = add_blob("manifest.v1+json", manifest.as_bytes())?;
+    entry["platform"] = json!({"architecture": "amd64", "os": "linux"});
+    let digest = entry["digest"].as_str().unwrap();
+    repository.write_file(&format!("v2/demo/manifests/{digest}"), &manifest)?;
+    let index = json!({"schemaVersion": 2, "manifests": [entry]}).to_string();
+    repository.write_file("v2/demo/manifests/latest", &index)?;
+    repository.publish_tree()?;
+    repository.run_script(
+        "skopeo --insecure-policy copy --all docker://${SITE#https://}/demo:latest dir:all",
+    )?;
+    let copy = fs::read_to_string(repository.directory.join("all/manifest.json"))?;
+    assert_eq!(copy, index);
     Ok(())
 }
 

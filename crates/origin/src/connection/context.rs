@@ -11,7 +11,7 @@ use splitkey_link::{
     digest::TokenSigner,
     frame::{Attach, LiteralEncoder, MAX_RETRANSMISSION_DELAY, OriginDemand},
 };
-use splitkey_store::BlobStore;
+use splitkey_store::{BlobRef, BlobStore};
 use splitkey_tagging::{DescriptorUse, LinkId, Source, TagHandle};
 use splitkey_tls::SiteCertificates;
 
@@ -127,6 +127,8 @@ pub(crate) struct Environment {
     pub served_blobs: ServedBlobs,
     /// The lengths of listings that took more than one slice to measure.
     pub listing_lengths: quick_cache::unsync::Cache<(Vec<u8>, u64), u64>,
+    /// The media types of OCI manifests.
+    pub manifest_types: quick_cache::unsync::Cache<BlobRef, String>,
     /// This origin is shutting down.
     pub is_draining: bool,
     /// When this process leaves the quorum for its successor.
@@ -140,6 +142,7 @@ pub(crate) struct Environment {
 
 impl Environment {
     pub const MAX_LISTING_LENGTH_COUNT: usize = 1024;
+    pub const MAX_MANIFEST_TYPE_COUNT: usize = 4096;
 }
 
 /// The arguments of every transition of a connection.

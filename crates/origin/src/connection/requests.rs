@@ -8,7 +8,7 @@ use std::{
 
 use splitkey_admin_api::evidence::ByteKind;
 use splitkey_catalog::FreshState;
-use splitkey_http::{Body, ListingBody, Request, RequestError, Response};
+use splitkey_http::{Body, ListingBody, Request, RequestError, Response, detect_manifest_type};
 use splitkey_link::{
     digest::{BODY_HEADER, Part},
     fill::is_bulk,
@@ -287,6 +287,7 @@ impl Established {
         lookups: &[Lookup],
         context: &mut Context,
     ) -> Result<Option<BodyPermit>, AdmissionError> {
+        add_manifest_type(response, lookups, context)?;
         let body = if request.method == "HEAD" {
             &Body::None
         } else {
@@ -549,6 +550,34 @@ fn replace_body_with_manifest(response: &mut Response, context: &mut Context) ->
     response.body = Body::Text(serde_json::to_vec(&manifest).expect("a manifest is valid JSON"));
     response.add_field(BODY_HEADER, &[b"manifest"]);
     Some(body_length)
+}
+
+fn add_manifest_type(
+    response: &mut Response,
+    lookups: &[Lookup],
+    context: &mut Context,
+) -> Result<(), AdmissionError> {
+    let (true, &Body::Blob(blob, _)) = (response.needs_manifest_type, &response.body) else {
+        return Ok(());
+    };
+    let types = &mut context.environment.manifest_types;
+    let media_type = match types.get(&blob) {
+        Some(media_type) => media_type.clone(),
+        None => {
+            let request = LookupRequest {
+                blob,
+                needs_content: true,
+            };
+            let lookup = (lookups.iter().find(|lookup| lookup.blob == blob))
+                .ok_or(AdmissionError::NeedsLookup(request))?;
+            let content = lookup.content.as_ref().ok_or(Refusal::BlobUnavailable)?;
+            let media_type = detect_manifest_type(content);
+            types.insert(blob, media_type.clone());
+            media_type
+        }
+    };
+    response.add_field("Content-Type", &[media_type.as_bytes()]);
+    Ok(())
 }
 
 fn add_digest(response: &mut Response, context: &Context) -> Result<(), Refusal> {

@@ -113,6 +113,9 @@ impl Engine {
                 evidence: dependencies.evidence.clone(),
                 response_counts: Default::default(),
                 served_blobs: ServedBlobs::new(),
+                manifest_types: quick_cache::unsync::Cache::new(
+                    Environment::MAX_MANIFEST_TYPE_COUNT,
+                ),
                 listing_lengths: quick_cache::unsync::Cache::new(
                     Environment::MAX_LISTING_LENGTH_COUNT,
                 ),
