@@ -77,6 +77,7 @@ seen once) and T (faults of the tests).
 - [Listings of huge directories](listings.md)
 - [Keeping resumed downloads to one version](resume-guard.md)
 - [Clients that accept a truncated body](truncation.md)
+- [Recognizing a client once](client-capabilities.md)
 - [Source modification times as validators](source-dates.md)
 - [Dates and history per request path](request-path-history.md)
 - [A URL's content changes without a publish](url-history.md)

@@ -53,3 +53,5 @@ A wrong guess must be harmless, so every response now has one valid framing. The
 `Content-Length`. Sending only the length would bring back silent truncation, which is worse than an exception.
 Requests with a proxy's fields get the length, because caches need it. The proxy detects a cut; whether its own client does is
 beyond the origin.
+
+urllib's exact order has since got both fields again; see [Recognizing a client once](client-capabilities.md#content-length-for-python).

@@ -9,3 +9,9 @@
   can send the same request, and would accept a prefix.
 - **Cost:** none.
 - **Tests:** `framing_is_chunked_only_for_clients_that_ignore_truncation` and the first case of `H124`, which fail without the fix.
+
+## Why 25.2 to 26.0 keep their chunks
+
+With `Content-Length`, pip 26.0 resumed. But pip-tools 7.6 on that pip sends the same request to hash an archive: after one cut it failed with chunks, and with
+the length it exited with 0 and the hash of the prefix. Both fields would not help, since pip 26.0 catches no error of a chunked body.
+A visible failure is the lesser harm. `needs_chunked_body = false` makes the other choice, and the case with `--override` tests it.

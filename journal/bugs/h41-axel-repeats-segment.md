@@ -9,3 +9,5 @@
   availability gives way.
 - **Cost:** None.
 - **Test:** `scripts/test-regressions H41`, expected to fail.
+
+Against nginx axel exits with 0, because nginx answers its retry, which has no validator, from the new version. The endless retries prevent that wrong file.

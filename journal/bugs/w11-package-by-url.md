@@ -5,7 +5,7 @@
 - **Fix.** Their `bytes=N-` is guarded. Ranges with a last position, as zchunk's, stay exempt.
 - **Cost.** At a guarded URL, dnf downloads the whole file again, and pacman fails once (see H39).
 
-## Open: a new version that is shorter than the partial file
+## Limit: a new version that is shorter than the partial file
 
 librepo 1.14.5 restarts at offset 0 but keeps the partial file's length, so old bytes follow the new package. A test server answered its
 resumption with 200, 403, 404, 412, 416, 503, a redirect loop and a closed connection. Each time dnf repeated the request without `Range`, and exited 0 with
@@ -17,3 +17,5 @@ for the connection was rejected. An edge can close that connection in between, a
 ## Tests
 
 `scripts/test-regressions W11`. The dnf script had both cases in one run; `--shorter` now selects the open one, with the same checks.
+
+The remaining case gives the same wrong result against nginx 1.22.

@@ -6,7 +6,7 @@
 - **Cost.** Unknown clients with a similar order lose `Content-Length`.
 - **Test.** `scripts/test-regressions W17`. The first script now takes the names of its clients, and no longer skips absent ones.
 
-## Open
+## Limit
 
 A plain Python TLS server cut one response for each client in six ways: with a length or chunks, and by FIN between records, FIN inside a record, or a reset.
 
@@ -21,3 +21,5 @@ framing. `http.client` with its own `User-Agent` and then its own `Accept-Encodi
 
 apt, dnf and zypper notice the cut and keep their old data, but can treat a failed download as a warning. An edge that drops the connection
 before the handshake has the same effect, and no origin sees that request, so no response can change their exit code.
+
+PHP, Perl, wget2 and urllib over HTTP/1.0 give the same wrong result against nginx 1.22.

@@ -6,7 +6,7 @@
 - **Cost.** For such files and for listings, each check by wget starts a body and loses its connection. After a loss of history that is every file.
 - **Test.** `scripts/test-regressions W24`; `wget_revalidates_a_date_from_before_the_publish`.
 
-## Open: a client's clock that is over 5 minutes behind
+## Limit: a client's clock that is over 5 minutes behind
 
 The cut must fall into the one second in which that clock shows the file's date. The next request then equals that for a complete copy, so only
 a 200 for every check of every file covers all clocks. A margin of 61 minutes was tried, and caused [H78](h78-wget-check-causes-fill.md):
@@ -18,3 +18,5 @@ But a check of 500 current files took 500 connections instead of one, and 492 kB
 
 No response satisfies both copies, whose requests are identical: HTTP-4 requires 304 for the complete one, and wget keeps the cut one after any 304.
 The case with an offset of 3,600 s is expected to fail.
+
+The remaining case gives the same wrong result against nginx 1.22.

@@ -9,3 +9,5 @@
 - **Limit:** a copy whose download ended later than that, or in the very second of the new date, looks like one of the new version.
 - **Cost:** such a client downloads a current file again if it got it within those 2 minutes.
 - **Test:** `W49`, which fails without the fix.
+
+The remaining case gives the same wrong result against nginx 1.22.

@@ -10,7 +10,11 @@
 - **Cost:** a client that repeats a download which was cut within 2 minutes of the publish gets no date either, so its later checks get 200.
 - **Test:** `W51`, which fails without the fix.
 
-## Open: a download of the old version that ends over 2 minutes after the publish
+## A download of the old version that ends over 2 minutes after the publish
 
-Its check is the same request as that of a copy of the new version. Omitting the date there too was tried for
-[W48](w48-rerun-keeps-incomplete-file.md): `curl -z` then downloads the file on every run. The case with `--slow` is expected to fail.
+Its check is the same request as that of a copy of the new version. curl therefore gets no `Last-Modified` whenever its `If-Modified-Since` is later.
+It is recognized by its name, or by `Accept` without `Connection` and without another known name. wget, apt, pacman and dnf keep the date, or they
+would never learn it after a change of mirror.
+
+The cost is real: such a curl downloads the file at every run, with `-R` too until its copy is deleted once. With nginx it aborts after the head.
+`discards_older_response = false` restores that, and the bug.

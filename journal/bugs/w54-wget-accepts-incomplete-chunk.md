@@ -11,10 +11,10 @@
 - **Tests:** `W54`, which fails without the fix; `whole_chunked_body_states_its_length`. conda-forge's wget 1.20.3 and 1.25.0
   were each cut with five sets of options, and all exited with 4.
 
-## Open: a wget that replaces the values of its fields
+## A wget that replaces the values of its fields
 
-With its own `User-Agent` and `Connection: keep-alive` or `Accept-Encoding`, wget is not recognized, so its connection stays open and it gets no length.
-From 1.21 on, it gets chunks only with the `User-Agent` of Java or a Python library.
+With a library's `User-Agent` and `Connection: keep-alive` or its own `Accept-Encoding`, wget got chunks on a persistent connection, and so no length.
+Closing every such connection caused [W69](w69-squid-stores-length-field.md), and was undone.
 
-Closing the connection of every chunked response to wget's order of `Accept`, `Accept-Encoding` and `Connection` fixed that, but caused
-[W69](w69-squid-stores-length-field.md), and was undone. The case with `--keep-alive` is expected to fail.
+Now wget's order of fields gets `Content-Length`, unless it is also a library's. That leaves wget 1.20 with both its own `User-Agent` and
+`Connection: keep-alive`, which sends the bytes of a Java program. One of the two must miss a cut, and Java's request is the common one.

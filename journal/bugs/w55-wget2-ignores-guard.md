@@ -6,6 +6,6 @@
 - **Fix:** wget2 gets the guard's message with 404.
 - **Cost:** that status misdescribes the URL. It has `private`, or a configured `Cache-Control` would let a cache pass it on to other clients.
 - **Twin:** wget2 with another `User-Agent` is recognized by its `Accept-Encoding`, which starts with `gzip, deflate, bzip2, xz, lzma`.
-- **Limit:** if that field is changed too, or `splitkey proxy` removes it, only a browser's `Accept` remains. Other programs that send
-  that field must get 412. The case with `--no-compression` is expected to fail.
+- **Second twin:** without that field, as through `splitkey proxy`, it is recognized by a browser's `Accept` before `User-Agent` and no `Sec-Fetch-Mode`.
+  Another program with that order gets 404 in place of 412, and no length for `HEAD` at a guarded URL.
 - **Test:** `W55`, which fails without the fix.

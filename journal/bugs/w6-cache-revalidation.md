@@ -6,7 +6,9 @@
   has a 304 for aria2.
 - **Not guarded on purpose.** A browser (`Sec-Fetch-Mode`) revalidates ranges of its own copy, and `wget -N -c` sends its own date. Without a proxy's field both keep their 304.
 - **Cost.** Other private caches get 412 where they got 304.
-- **Open.** nginx's `proxy_cache` removes `Range`, so the origin gets the bytes of a fresh request. wget skips the start of any 200, so omitting
+- **Limit.** nginx's `proxy_cache` removes `Range`, so the origin gets the bytes of a fresh request. wget skips the start of any 200, so omitting
   `Accept-Ranges` cannot help either. Only refusing all downloads through nginx would.
 - **Tests.** `scripts/test-regressions W6`; `conditions_and_the_resume_guard_select_the_status`.
 - **Twin,** seen by the packages tester (a model). `proxy` dropped `Via` and `Sec-Fetch-Mode`, and now forwards them.
+
+The remaining case gives the same wrong result against nginx 1.22.

@@ -7,8 +7,10 @@
 - **Cost:** none.
 - **Test:** `W60`, which fails without the fix.
 
-## Open: a cache that has an entry for the file
+## Limit: a cache that has an entry for the file
 
 The cache sends the date of its entry in place of curl's, or no request. The origin therefore gets the same bytes for curl without `-R`,
 which needs a response without a date, as for curl with `-R` or wget, which need the date. Omitting it for squid's current entry was tried
 and caused [W63's](w63-anonymous-cache.md) twin. The case with `--cached` is expected to fail, as it does with release 0.3.0.
+
+The remaining case gives the same wrong result against nginx 1.22.

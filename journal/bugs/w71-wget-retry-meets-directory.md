@@ -5,6 +5,7 @@
 - **Cause:** both kinds of redirect relied on the guard at the directory's URL, but a retrying wget sends no range there.
 - **Fix:** wget's `bytes=N-` gets 412 if the URL has itself served a file. Other URLs redirect as before.
 - **Cost:** one search of the history for such a request.
-- **Open:** a cut index page or listing whose URL becomes a redirect. `wget -m -c` sends the same request for its copy of a moved directory,
-  and a refusal would stop that mirror. The case `index` is expected to fail. A file that a restore lost from the history is not known either.
+- **Index pages and listings:** the same refusal applies to a directory's URL that has served content, unless the request has `If-Modified-Since`.
+  `wget -m -c` sends that for its copy of a moved directory, and must follow the redirect.
+- **Limit:** the retry of a `wget -N` that has a copy sends the same request as that mirror, and fares as with nginx. A file that a restore lost from the history is not known.
 - **Test:** `W71`, whose first two cases fail without the fix.

@@ -1,4 +1,4 @@
-# W74: behind a proxy, `curl --etag-compare` keeps a cut first download (open)
+# W74: behind a proxy, `curl --etag-compare` keeps a cut first download (a limit)
 
 - **Found by:** the validators tester (a model). Release 0.3.0 fails too.
 - **Symptom:** the first run fails. The second gets 304, exits with 0 and keeps the prefix.
@@ -7,3 +7,5 @@
   [W72](w72-squid-hides-truncation.md) show what a trailer does where a proxy is not recognized: curl never gets a tag, and an HTTP/1.0
   client accepts a cut in its first run. No fix was built.
 - **Test:** `W74`, expected to fail.
+
+The remaining case gives the same wrong result against nginx 1.22.
