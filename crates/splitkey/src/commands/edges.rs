@@ -76,12 +76,5 @@ async fn fetch_assigned_placement(
     let attempt = |origin| async move {
         Ok((session.client.invoke(GetAssignedPlacement, origin, request)).await?)
     };
-    match session.run_with_failover(attempt).await {
-        // An origin of release 0.3.0 sends it only with the whole catalog, and one of 0.2.0 never.
-        Err(error) if error.is_unknown_route() => match session.download_catalog().await {
-            Err(error) if error.is_unknown_route() => Ok(None),
-            state => Ok(state?.0.get_assigned_placement(edge).cloned()),
-        },
-        placement => Ok(placement?),
-    }
+    Ok(session.run_with_failover(attempt).await?)
 }
