@@ -68,6 +68,15 @@ pub struct PrefetchReport {
     pub cached_segment_count: u64,
 }
 
+/// The published files that a count has not found on a majority of the voters.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CopyCheck {
+    /// A publish of one of these must upload it again.
+    pub blobs_to_upload: Vec<BlobRef>,
+    /// Of the blobs that only lack the copies of voters that are catching up.
+    pub catching_up_count: u64,
+}
+
 /// Every `count`-th segment of `blob`, from segment `index`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Stripe {
@@ -144,7 +153,9 @@ define_requests! {
     "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
     /// Returns the blobs to upload: those that this origin lacks, and the unconfirmed ones.
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
-    /// Returns the retained blobs that no origin is known to have, and the unconfirmed ones.
+    /// Counts the copies of the files directly in the directories `paths`. Release 0.4.0 lacks it.
+    "copies": CheckCopies { generation: u64, paths: Vec<CatalogPath> } -> CopyCheck;
+    /// Like [`CheckCopies`], for the retained blobs that this origin lacks. Adds the unconfirmed ones.
     "lost": GetLostBlobs {} -> Vec<BlobRef>;
     /// Waits until every responsive origin has stored the blobs of an open publication, or has failed to.
     "replicate": Replicate { id: PublicationId, timeout: Duration } -> ();

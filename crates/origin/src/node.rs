@@ -139,19 +139,6 @@ impl OriginNode {
             store.clone(),
             catalog.clone(),
         );
-        let (reader, runtime) = (replicator.clone(), tokio::runtime::Handle::current());
-        tagging.start_recovery(move |segment, send_result| {
-            let reader = reader.clone();
-            let _context = runtime.enter();
-            splitkey_link::spawn_supervised(async move {
-                send_result(
-                    reader
-                        .read_from_peers(segment)
-                        .await
-                        .map(|(_, content)| content),
-                )
-            });
-        })?;
         let admission = Admission::new(&config.admission);
         let token_signer = Arc::new(TokenSigner::generate());
         let fleet = Fleet::start(catalog.clone(), token_signer.clone());
@@ -210,17 +197,11 @@ impl OriginNode {
                 fill::prefetch(&client, &store, fleet.get_edges(), blobs, timeout).await
             }
         };
-        let reader = replicator.clone();
-        let peer_reader: fill::PeerReader = Arc::new(move |segment| {
-            let reader = reader.clone();
-            Box::pin(async move { reader.read_from_peers(segment).await })
-        });
         let edge_routes = fleet.create_routes(admission.clone()).merge(fill::router(
             store.clone(),
             admission.clone(),
             catalog.subscribe(),
             sent_blobs.clone(),
-            peer_reader,
         ));
         let drain_signal = CancellationToken::new();
         let has_caught_up = Arc::<AtomicBool>::default();

@@ -13,6 +13,7 @@ macro_rules! print_diagnostic {
 
 mod archives;
 mod cache_file;
+mod copy_check;
 mod deletion_limit;
 mod download;
 mod error;

@@ -7,9 +7,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use splitkey_admin_api::publishing::{
-    GetDirectoryHashes, GetLostBlobs, GetTakedowns, Scope, hash_directory,
-};
+use splitkey_admin_api::publishing::{GetDirectoryHashes, GetTakedowns, Scope, hash_directory};
 use splitkey_catalog::state::{CatalogPath, Change, Content, Entry};
 use splitkey_store::BlobRef;
 
@@ -229,24 +227,6 @@ impl Planner<'_> {
         for (&(index, ..), attributes) in written_files.iter().zip(attributes) {
             if let Change::Put(path, entry) = &plan.changes[index] {
                 plan.changes[index] = Change::PutFile(path.clone(), entry.clone(), attributes);
-            }
-        }
-
-        // Restores content of which every origin has lost its copy.
-        let mut lost: HashSet<_> = session
-            .call(GetLostBlobs {})
-            .await?
-            .into_iter()
-            .filter(|blob| !planned_blobs.contains(blob) && !takedowns.contains(blob))
-            .collect();
-        for directory in directories {
-            for child in &directory.children {
-                if let Content::File(blob) = child.content
-                    && !lost.is_empty()
-                    && lost.remove(&blob)
-                {
-                    plan.sources.push((blob, directory.get_file(child)));
-                }
             }
         }
 

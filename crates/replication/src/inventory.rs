@@ -8,6 +8,8 @@ use rustc_hash::FxHashSet;
 use splitkey_catalog::CatalogState;
 use splitkey_store::{BlobRef, BlobStore, is_small};
 
+use super::peer_holds::PeerHolds;
+
 /// Work on millions of blobs holds the names of one of this many parts at a time.
 pub(super) const PART_COUNT: u8 = 64;
 
@@ -31,6 +33,7 @@ pub(super) struct Inventory {
     deletion_lock: Mutex<()>,
     /// While an audit runs, the blobs that were reported present since it began.
     protected: Mutex<Option<FxHashSet<BlobRef>>>,
+    pub peer_holds: PeerHolds,
 }
 
 /// Stands for a blob in sets of millions, at 16 bytes instead of 40.
@@ -52,7 +55,7 @@ pub(super) fn select_retained(
     retained
 }
 
-fn iter_reserved_blobs(state: &CatalogState) -> impl Iterator<Item = BlobRef> {
+pub(super) fn iter_reserved_blobs(state: &CatalogState) -> impl Iterator<Item = BlobRef> {
     (state.iter_publications())
         .flat_map(|(id, _)| state.get_reserved_blobs(id).unwrap_or_default())
         .flat_map(|batch| batch.iter().copied())
@@ -67,30 +70,27 @@ impl Inventory {
             examination_expiry: Mutex::new(Instant::now()),
             deletion_lock: Mutex::default(),
             protected: Mutex::default(),
+            peer_holds: PeerHolds::default(),
         }
     }
 
     /// Returns those of `blobs` that are not stored. The others survive the audit in progress,
     /// whose state may predate their reservation.
-    pub fn find_missing(&self, mut blobs: Vec<BlobRef>) -> Vec<BlobRef> {
+    pub fn find_missing(&self, blobs: Vec<BlobRef>) -> Vec<BlobRef> {
         if let Some(protected) = &mut *self.protected.lock() {
             protected.extend(&blobs);
         }
-        blobs.retain(|blob| !self.store.contains(*blob));
-        blobs
+        self.store.select_absent(blobs)
     }
 
-    /// Returns those of `blobs` that [`Self::list_missing`] would, and any with a report of damage. It
-    /// examines no other blob.
-    pub fn select_lost(&self, blobs: Vec<BlobRef>, state: &CatalogState) -> Vec<BlobRef> {
-        let checked_state = self.checked_state.lock();
-        let (mut lost, others): (Vec<_>, Vec<_>) = (blobs.into_iter()).partition(|blob| {
-            self.missing.lock().contains(blob) || self.store.has_damage_report(*blob)
-        });
-        let mut others = FxHashSet::from_iter(others);
-        state.visit_retained_blobs(&checked_state, |blob| lost.extend(others.take(&blob)));
-        drop(checked_state);
-        self.find_missing(lost)
+    /// Tells whether `blob` was missing when it was last examined. Does not wait for the disk.
+    pub fn is_known_missing(&self, blob: BlobRef) -> bool {
+        self.missing.lock().contains(&blob)
+    }
+
+    /// Does not wait for the disk.
+    pub fn has_known_missing(&self) -> bool {
+        !self.missing.lock().is_empty()
     }
 
     pub fn record_repair(&self, attempted: &[BlobRef], unrepaired: &[BlobRef]) {
@@ -252,7 +252,7 @@ impl Inventory {
             let mut result = Ok(());
             blobs.retain(|blob| {
                 // A restart leases the blobs of descriptors, but no takeover follows a takedown.
-                self.store.end_unrenewable_lease(*blob);
+                self.store.end_idle_lease(*blob);
                 !self
                     .delete_unless_protected(*blob, &state)
                     .unwrap_or_else(|error| {
@@ -278,6 +278,7 @@ impl Inventory {
         // The lock is held during the removal.
         let guard = self.protected.lock();
         let result = match &*guard {
+            _ if self.peer_holds.is_held(blob, Instant::now()) => Ok(false),
             Some(protected) if !protected.contains(&blob) => self.store.remove(blob),
             _ => Ok(false),
         };

@@ -60,6 +60,25 @@ impl Rpc for ExamineStore {
     type Reply = ();
 }
 
+/// Tells whether the origin has, at any time since its start, had all blobs that others have. Release
+/// 0.4.0 lacks it.
+pub(super) struct HasCaughtUp;
+
+impl Rpc for HasCaughtUp {
+    const ROUTE: Route = declare_route("/origin/publishing/caught-up");
+    type Request = ();
+    type Reply = bool;
+}
+
+/// Names all blobs that the sender serves from other origins' copies. Release 0.4.0 lacks it.
+pub(super) struct HoldBlobs;
+
+impl Rpc for HoldBlobs {
+    const ROUTE: Route = declare_route("/origin/publishing/hold");
+    type Request = FxHashSet<BlobRef>;
+    type Reply = ();
+}
+
 pub(super) struct GetAvailability;
 
 impl Rpc for GetAvailability {

@@ -77,12 +77,8 @@ impl Replicator {
     }
 
     /// Schedules the repair of those of `blobs` that are retained and have become missing here.
-    pub async fn check_presence(&self, mut blobs: Vec<BlobRef>) {
-        let known = self.get_unrepaired_blobs().paths;
-        blobs.retain(|blob| !known.contains_key(blob));
-        for blob in self.find_missing(blobs).await {
-            self.0.store.report_damage(blob);
-        }
+    pub async fn check_presence(&self, blobs: Vec<BlobRef>) {
+        self.find_absent(blobs, true).await;
     }
 }
 
@@ -97,7 +93,7 @@ pub(super) async fn find_paths_periodically(replicator: Replicator) {
 }
 
 fn describe_unrepaired_blobs(inner: &ReplicatorState) -> UnrepairedBlobs {
-    let mut blobs = inner.lost_blobs.lock().clone();
+    let mut blobs = inner.unrepaired_blobs.lock().clone();
     let count = blobs.len();
     blobs.sort_unstable();
     blobs.truncate(UnrepairedBlobs::MAX_LISTED_COUNT);

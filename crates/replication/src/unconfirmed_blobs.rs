@@ -10,28 +10,30 @@ use splitkey_admin_api::publishing::BATCH_LENGTH;
 use splitkey_catalog::{CatalogState, Command, state::ExtensionCommand};
 use splitkey_store::BlobRef;
 
-use super::{
-    Replicator, admin::RequestError, inventory::select_retained, repair::select_missing_at_peers,
-};
+use super::{Replicator, admin::RequestError, inventory::select_retained};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A check waits this many times as long as the previous search for retained blobs took.
 const SEARCH_PAUSE_FACTOR: u32 = 20;
 
 impl Replicator {
-    /// Must succeed before an upload of `blobs` is stored. Makes the retained ones that no origin has
-    /// unconfirmed, so that no publish relies on the copy that a failed upload leaves.
-    pub(super) async fn record_upload(&self, mut blobs: Vec<BlobRef>) -> Result<(), RequestError> {
-        let state = self.0.catalog.read_barrier().await?;
+    /// Makes `blobs` unconfirmed, unless they already are in `state`. Until [`Self::confirm_blobs`], a
+    /// publish then relies only on copies that it has counted.
+    pub(super) async fn record_unconfirmed(
+        &self,
+        blobs: &[BlobRef],
+        state: &CatalogState,
+    ) -> Result<(), RequestError> {
         if !state.has_sixth_format() {
             return Ok(());
         }
-        blobs.retain(|blob| !state.is_unconfirmed(blob));
-        let selection = self.run_blocking(move |inner| inner.inventory.select_lost(blobs, &state));
-        match select_missing_at_peers(self, selection.await).await {
-            blobs if blobs.is_empty() => Ok(()),
-            blobs => (self.propose_extension(ExtensionCommand::RecordRepeatedUploads(blobs))).await,
+        let blobs =
+            Vec::from_iter((blobs.iter().copied()).filter(|blob| !state.is_unconfirmed(blob)));
+        for batch in blobs.chunks(BATCH_LENGTH) {
+            self.propose_extension(ExtensionCommand::RecordRepeatedUploads(batch.into()))
+                .await?;
         }
+        Ok(())
     }
 
     /// Returns once `blobs` are on a majority of the voters, and ends their records as unconfirmed.
@@ -70,8 +72,10 @@ impl Replicator {
 
 pub(super) async fn confirm_periodically(replicator: Replicator) {
     let mut checked_inputs = None;
+    let mut interval = CHECK_INTERVAL;
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        tokio::time::sleep(interval).await;
+        let started_at = Instant::now();
         let state = replicator.0.catalog.subscribe().borrow().clone();
         let blobs = Vec::from_iter(state.iter_unconfirmed_blobs());
         let inputs = Some((
@@ -80,6 +84,7 @@ pub(super) async fn confirm_periodically(replicator: Replicator) {
             state.get_expiry_version(),
             replicator.0.store.get_commit_count(),
         ));
+        interval = CHECK_INTERVAL.max(SEARCH_PAUSE_FACTOR * started_at.elapsed());
         if inputs != checked_inputs && !blobs.is_empty() {
             match confirm_stored_blobs(&replicator, blobs, state).await {
                 Ok(()) => checked_inputs = inputs,

@@ -18,7 +18,7 @@ use super::{
 };
 
 const MAX_REPORTED_BLOBS: usize = 100_000;
-pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The retained blobs that an origin lacks; `None` if they are too many to list.
 type Report = Option<FxHashSet<BlobRef>>;
@@ -57,7 +57,7 @@ pub(super) async fn examine_store(replicator: &Replicator) -> std::io::Result<()
 }
 
 /// Yields each member's name and report, or `None` for one that does not answer.
-pub(super) fn request_reports(
+fn request_reports(
     replicator: &Replicator,
     generation: u64,
     needs_examination: bool,

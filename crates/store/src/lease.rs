@@ -13,6 +13,9 @@ pub const LEASE_DURATION: Duration = Duration::from_mins(3);
 const MIN_RENEWAL_PERIOD: Duration = Duration::from_hours(1);
 const MIN_BYTES_PER_SECOND: u64 = 4000;
 
+/// Three of an edge's renewal intervals. After a takedown, no new read needs to start.
+const MAX_TAKEN_DOWN_IDLE_TIME: Duration = Duration::from_secs(15);
+
 fn get_max_renewal_period(blob: BlobRef) -> Duration {
     MIN_RENEWAL_PERIOD + Duration::from_secs(blob.size / MIN_BYTES_PER_SECOND)
 }
@@ -93,12 +96,13 @@ impl LeaseTable {
             .is_some()
     }
 
-    pub fn end_unrenewable_lease(&mut self, blob: BlobRef, now: Instant) {
-        if self
-            .0
-            .get(&blob)
-            .is_some_and(|lease| lease.renewable_until <= now)
-        {
+    /// Ends the lease on the taken-down `blob`, unless a read is still renewing it.
+    pub fn end_idle_lease(&mut self, blob: BlobRef, now: Instant) {
+        let is_idle = |lease: &Lease| {
+            lease.renewable_until <= now
+                || lease.expires_at + MAX_TAKEN_DOWN_IDLE_TIME <= now + LEASE_DURATION
+        };
+        if self.0.get(&blob).is_some_and(is_idle) {
             self.0.remove(&blob);
         }
     }
@@ -145,6 +149,19 @@ mod tests {
         assert!(table.is_leased(blob, start + LEASE_DURATION));
         let later = start + 2 * LEASE_DURATION;
         assert!(!table.renew_lease(blob, later) && !table.is_leased(blob, later));
+    }
+
+    #[test]
+    fn lease_on_taken_down_content_ends_soon_after_its_last_renewal() {
+        let (mut table, start) = (LeaseTable::default(), Instant::now());
+        let blob = BlobRef::from_content(b"a");
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        table.grant_lease(blob, start);
+        table.renew_lease(blob, get_time(10));
+        for (seconds, is_leased) in [(24, true), (25, false)] {
+            table.end_idle_lease(blob, get_time(seconds));
+            assert_eq!(table.is_leased(blob, get_time(seconds)), is_leased);
+        }
     }
 
     #[test]

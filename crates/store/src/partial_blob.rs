@@ -7,9 +7,10 @@ use rustix::fs::{Advice, fadvise};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
-    BlobRef, GROUP_SIZE, Proof, Segment, StagedBlob,
+    BlobRef, GROUP_SIZE, Segment, StagedBlob,
     blob_file::{close_file, get_node_offset, get_segment_node},
     proof::compute_node,
+    verified_segment::verify_segment,
 };
 
 /// Methods block. Dropping it before [`Self::finish`] deletes what was written.
@@ -52,18 +53,14 @@ impl PartialBlob {
         let blob = self.blob;
         let segment = Segment { blob, index };
         let range = segment.range();
-        let verify = || {
-            let slot = self.proofs.get(index as usize)?;
-            let (encoded_proof, content) =
-                encoded.split_at(encoded.len().checked_sub(segment.size() as usize)?);
-            let proof = Proof::decode(blob, &range, encoded_proof).ok()?;
-            proof.verify_data(range.start, content).ok()?;
-            Some((slot, encoded_proof, proof, content))
-        };
-        let (slot, encoded_proof, proof, content) = verify().ok_or_else(|| {
+        let (proof, content) = verify_segment(segment, encoded).ok_or_else(|| {
             let message = format!("content is not segment {index} of blob {}", blob.hash);
             io::Error::new(io::ErrorKind::InvalidData, message)
         })?;
+        let (slot, encoded_proof) = (
+            &self.proofs[index as usize],
+            &encoded[..encoded.len() - content.len()],
+        );
         if slot.get().is_some() {
             return Ok(());
         }

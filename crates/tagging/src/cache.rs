@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prometheus::{IntCounter, register_int_counter};
 use quick_cache::{Weighter, sync::Cache};
 use rustc_hash::FxBuildHasher;
-use splitkey_store::{BlobRef, BlobStore, ProofCache, ReadError};
+use splitkey_store::{BlobRef, BlobStore, ProofCache, ReadError, Segment};
 
 use super::CHUNK_SIZE;
 
@@ -66,6 +66,10 @@ impl ChunkCache {
             unused_capacity: capacity.into(),
             bypassed_hashes: (0..=chunk_count).map(|_| AtomicU64::new(0)).collect(),
         }
+    }
+
+    pub(super) fn get_store(&self) -> &BlobStore {
+        &self.store
     }
 
     /// Returns the bytes from `offset` to the end of its chunk, if they are cached.
@@ -150,7 +154,8 @@ impl ChunkCache {
         self.chunks.contains_key(&(blob, start))
     }
 
-    /// Blocks to read and verify the chunk at `start`, without inserting it.
+    /// Blocks to read and verify the chunk at `start`, without inserting it. It uses a remote segment
+    /// that has already been fetched, but does not wait for the network.
     pub(super) fn read_chunk<'a>(
         &self,
         blob: BlobRef,
@@ -162,8 +167,15 @@ impl ChunkCache {
             proof_cache,
         } = buffer;
         content.resize((blob.size - start).min(CHUNK_SIZE) as usize, 0);
-        self.store
-            .read_verified_with(blob, start, content, proof_cache)?;
+        let result = (self.store).read_verified_with(blob, start, content, proof_cache);
+        if let Some(reader) = self.store.get_fallback_reader(&result)
+            && let Some(fetched) = reader.get_cached_segment(Segment::from_offset(blob, start))
+        {
+            let range = start..start + content.len() as u64;
+            content.copy_from_slice(fetched.get_content(range));
+            return Ok(content);
+        }
+        result?;
         DISK_READ_BYTES.inc_by(content.len() as u64);
         Ok(content)
     }

@@ -12,7 +12,7 @@ use super::{
     ContentError, TaggingState,
     cache::{ChunkCache, ScanBuffer},
     mailbox::{Recipient, TaggedRange},
-    recovery::DamagedTask,
+    remote::finish_bulk_task,
     task::BulkTask,
 };
 
@@ -82,8 +82,8 @@ impl BulkExecutor {
         }
         let mut task = StartedTask::new(task);
         let result = self.compute_tags(&mut task, &shared.cache);
-        match shared.find_recovery_queue(&result) {
-            Some(queue) => drop(queue.send(DamagedTask::Bulk(task))),
+        match shared.cache.get_store().get_fallback_reader(&result) {
+            Some(reader) => finish_bulk_task(task, reader, shared.cache.clone()),
             None => self.send_result(task, result, now),
         }
     }

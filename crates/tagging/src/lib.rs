@@ -15,7 +15,7 @@ mod executor;
 mod handle;
 mod mailbox;
 mod read_queue;
-mod recovery;
+mod remote;
 mod scheduler;
 mod stream;
 mod task;
@@ -25,7 +25,7 @@ mod tests;
 use std::{
     io,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
     task::Waker,
@@ -38,12 +38,11 @@ use bytesize::ByteSize;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use splitkey_store::{BlobRef, BlobStore, Segment};
+use splitkey_store::{BlobRef, BlobStore};
 
 use self::{
     commitment::CapacityMeter,
     executor::BulkExecutor,
-    recovery::{DamagedTask, Recovery},
     scheduler::{PerQueue, Queue, Scheduler},
     task::{BulkTask, ReadTask},
 };
@@ -128,7 +127,7 @@ pub struct Tagging {
 }
 
 struct TaggingState {
-    cache: ChunkCache,
+    cache: Arc<ChunkCache>,
     config: TaggingConfig,
     descriptors: DescriptorTable,
     /// False in simulations, whose course must not depend on the page cache.
@@ -140,7 +139,6 @@ struct TaggingState {
     /// `None` ends one loader thread.
     read_sender: Sender<Option<ReadTask>>,
     read_receiver: Receiver<Option<ReadTask>>,
-    recovery_queue: OnceLock<Sender<DamagedTask>>,
     is_stopped: AtomicBool,
 }
 
@@ -156,7 +154,7 @@ impl Tagging {
         let (read_sender, read_receiver) = crossbeam_channel::unbounded();
         let shared = Arc::new(TaggingState {
             descriptors: DescriptorTable::new(store.clone()),
-            cache: ChunkCache::new(store, config.memory_cache_size.as_u64()),
+            cache: ChunkCache::new(store, config.memory_cache_size.as_u64()).into(),
             config: config.clone(),
             has_inline_loads,
             scheduler: Mutex::default(),
@@ -164,7 +162,6 @@ impl Tagging {
             bulk_task_ready: PerQueue::default(),
             read_sender,
             read_receiver,
-            recovery_queue: OnceLock::new(),
             is_stopped: AtomicBool::new(false),
         });
         Self {
@@ -194,34 +191,6 @@ impl Tagging {
             TaggingState::run_loader_thread,
         )?;
         Ok(tagging)
-    }
-
-    /// From now on, content that the store has lost comes from `start_fetch`, which must not block. It
-    /// passes a segment's verified content to its callback, or `None` if no other origin has it.
-    pub fn start_recovery(
-        &self,
-        start_fetch: impl Fn(Segment, Box<dyn FnOnce(Option<Bytes>) + Send>) + Send + 'static,
-    ) -> io::Result<()> {
-        let ((sender, tasks), shared) =
-            (crossbeam_channel::unbounded(), Arc::downgrade(&self.shared));
-        let finish_tasks = move || -> Option<()> {
-            let (result_sender, results) = crossbeam_channel::unbounded();
-            let mut recovery = Recovery::default();
-            loop {
-                crossbeam_channel::select! {
-                    recv(tasks) -> task => recovery.advance_task(task.ok()?, None, &shared.upgrade()?.cache),
-                    recv(results) -> result => recovery.finish_fetch(result.ok()?, &shared.upgrade()?.cache),
-                }
-                while let Some(segment) = recovery.start_fetch() {
-                    let sender = result_sender.clone();
-                    let send_result = move |content| drop(sender.send((segment, content)));
-                    start_fetch(segment, Box::new(send_result));
-                }
-            }
-        };
-        (thread::Builder::new().name("tag-recovery".into())).spawn(finish_tasks)?;
-        self.shared.recovery_queue.get_or_init(|| sender);
-        Ok(())
     }
 
     fn spawn_threads(&self, name: &str, count: usize, run: fn(&TaggingState)) -> io::Result<()> {
@@ -301,18 +270,6 @@ impl TaggingState {
             }
         }
         task
-    }
-
-    /// Returns the queue that must finish a task whose read has given `result`, if any.
-    fn find_recovery_queue<T>(
-        &self,
-        result: &Result<T, ContentError>,
-    ) -> Option<&Sender<DamagedTask>> {
-        let is_damaged = matches!(
-            result,
-            Err(ContentError::Corrupt(_) | ContentError::Missing(_))
-        );
-        self.recovery_queue.get().filter(|_| is_damaged)
     }
 
     fn submit_read(&self, task: ReadTask) {

@@ -11,7 +11,7 @@ use super::{
     commitment::get_cost,
     mailbox::{Mailbox, Message, Recipient, StreamEvent},
     read_queue::ReadPermit,
-    recovery::DamagedTask,
+    remote::finish_read_task,
 };
 
 /// Tags a few whole chunks of one blob for several connections, whose streams pin the blob.
@@ -47,8 +47,8 @@ pub(super) enum Requester {
 impl ReadTask {
     pub fn execute(self, shared: &TaggingState) {
         let result = shared.cache.load_content(self.pin.blob(), self.offset);
-        match shared.find_recovery_queue(&result) {
-            Some(queue) => drop(queue.send(DamagedTask::Read(self))),
+        match shared.cache.get_store().get_fallback_reader(&result) {
+            Some(reader) => finish_read_task(self, reader, shared.cache.clone()),
             None => self.send_result(result),
         }
     }

@@ -18,7 +18,7 @@ from regressions.support.consensus import ConsensusCluster, set_link
 from regressions.support.disks import get_blob_path
 
 
-@pytest.mark.bug("B88", xfail=True, strict=False)
+@pytest.mark.bug("B88")
 def test_reupload_waits_for_lagging_origin():
     content = create_content("file", MIB)
     with ConsensusCluster(3, 1) as cluster:

@@ -41,8 +41,8 @@ def list_packs(origin):
 @pytest.mark.bug("L55", "--early")
 @pytest.mark.bug("L55", "--stop")
 @pytest.mark.bug("L55", "--many")
-@pytest.mark.bug("L55", "--refused", "--stop", xfail=True, strict=False)
-@pytest.mark.bug("L55", "--refused", "--many", xfail=True, strict=False)
+@pytest.mark.bug("L55", "--refused", "--stop")
+@pytest.mark.bug("L55", "--refused", "--many")
 def test_publish_misses_unannounced_loss():
     file_count = 100_100 if "--many" in ARGUMENTS else 1500
     files = {f"/{index}": create_content(index, KIB) for index in range(file_count)}

@@ -321,7 +321,8 @@ impl<'a> LyingEdge<'a> {
             }
         }
         while let Some(batch) = engine.take_lookup_batch() {
-            engine.complete_lookups(batch.run(), now);
+            let (results, _) = batch.run();
+            engine.complete_lookups(results, now);
         }
         // A descriptor must be right whichever loads and tasks are unfinished.
         while {

@@ -454,7 +454,8 @@ impl<'a> World<'a> {
         while random.random_bool(0.8)
             && let Some(batch) = engine.take_lookup_batch()
         {
-            engine.complete_lookups(batch.run(), now);
+            let (results, _) = batch.run();
+            engine.complete_lookups(results, now);
         }
         while !*is_tagging_paused && random.random_bool(0.8) && tagging.run_background_work(now) {}
         engine.run(now);

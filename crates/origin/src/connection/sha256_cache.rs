@@ -69,7 +69,7 @@ fn compute_hash(blob: BlobRef, store: &BlobStore) -> Result<String, ReadError> {
     let mut buffer = vec![0; CHUNK_LENGTH];
     for offset in (0..blob.size).step_by(CHUNK_LENGTH) {
         buffer.truncate((blob.size - offset).min(CHUNK_LENGTH as u64) as usize);
-        store.read_verified(blob, offset, &mut buffer)?;
+        store.read_local_or_remote(blob, offset, &mut buffer)?;
         context.update(&buffer);
     }
     Ok(BASE64_STANDARD.encode(context.finish()))

@@ -3,7 +3,7 @@
 mod gateways;
 mod prefetch;
 mod published;
-mod recovery;
+mod remote;
 mod sent;
 
 use std::{
@@ -17,7 +17,6 @@ use std::{
     time::Instant,
 };
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -27,10 +26,10 @@ use splitkey_link::{
     fill::{CHUNK_SIZE, FillUnit, HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
     rpc::{Rejection, Routes, hold_until_sent},
 };
-use splitkey_store::{BlobStore, Proof, ReadError, Segment};
+use splitkey_store::{BlobStore, MAX_FETCH_COUNT, ReadError, VerifiedSegment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-pub use self::{prefetch::prefetch, recovery::PeerReader, sent::SentBlobs};
+pub use self::{prefetch::prefetch, sent::SentBlobs};
 pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
 use crate::{
     admission::{Admission, EdgeShare},
@@ -49,8 +48,9 @@ const RESPONSE_OVERHEAD: usize = 48;
 const MAX_DEFERRAL_LENGTH: u64 = 32 << 20;
 /// More than the fills that an edge runs at once by default.
 const MAX_DEFERRAL_COUNT: usize = 2048;
-/// Transfers that wait for another origin. Each holds a segment, and further ones fail.
-const MAX_RECOVERY_COUNT: usize = 64;
+/// The small and the bulk transfers of one edge that read remote content at once. Further ones wait, so
+/// that one edge cannot take all of the fetches.
+const REMOTE_READ_LIMITS: [usize; 2] = [MAX_FETCH_COUNT / 2, MAX_FETCH_COUNT / 4];
 
 /// Returns the handler of edges' segment requests and lease renewals. `states` may be stale.
 pub fn router(
@@ -58,15 +58,8 @@ pub fn router(
     admission: Admission,
     states: watch::Receiver<Arc<CatalogState>>,
     sent_blobs: SentBlobs,
-    peer_reader: PeerReader,
 ) -> Routes {
-    let server = Server::new(
-        store.clone(),
-        admission.clone(),
-        states,
-        sent_blobs,
-        peer_reader,
-    );
+    let server = Server::new(store.clone(), admission.clone(), states, sent_blobs);
     crate::lease::create_routes(store, server.published.clone())
         .set_write_limiter(admission.get_write_limiter())
         .merge(gateways::create_routes(admission))
@@ -78,8 +71,6 @@ struct Server {
     admission: Admission,
     published: PublishedBlobs,
     sent_blobs: SentBlobs,
-    peer_reader: PeerReader,
-    recovery_permits: Semaphore,
     edges: Mutex<HashMap<Arc<str>, Arc<Edge>>>,
     /// The receivers of each queued or running transfer.
     transfers: Mutex<HashMap<FillUnit, Vec<Arc<Edge>>>>,
@@ -88,6 +79,7 @@ struct Server {
 struct Edge {
     share: EdgeShare,
     permits: [Arc<Semaphore>; 2],
+    remote_read_permits: [Semaphore; 2],
     /// Small and bulk chunks that are waiting for the uplink budget.
     throttled_counts: [AtomicUsize; 2],
     /// Small and bulk chunks that have been granted the uplink.
@@ -115,15 +107,12 @@ impl Server {
         admission: Admission,
         states: watch::Receiver<Arc<CatalogState>>,
         sent_blobs: SentBlobs,
-        peer_reader: PeerReader,
     ) -> Arc<Self> {
         Arc::new(Self {
             store,
             admission,
             published: PublishedBlobs::new(states, sent_blobs.clone()),
             sent_blobs,
-            peer_reader,
-            recovery_permits: Semaphore::new(MAX_RECOVERY_COUNT),
             edges: Mutex::default(),
             transfers: Mutex::default(),
         })
@@ -134,6 +123,7 @@ impl Server {
             Arc::new(Edge {
                 share: self.admission.get_edge_share(name),
                 permits: TRANSFER_LIMITS.map(|limit| Arc::new(Semaphore::new(limit))),
+                remote_read_permits: REMOTE_READ_LIMITS.map(Semaphore::new),
                 throttled_counts: Default::default(),
                 turn_counts: Default::default(),
                 deferrals: quick_cache::sync::Cache::new(MAX_DEFERRAL_COUNT),
@@ -224,11 +214,13 @@ impl Transfer {
         Ok(Arc::new(transfer))
     }
 
-    /// Releases `permit` meanwhile, so that fills of intact content do not wait for another origin.
-    async fn read_from_peers(self: Arc<Self>, segment: Segment) -> Option<(Proof, Bytes)> {
-        let _recovery_permit = self.server.recovery_permits.try_acquire().ok()?;
+    /// Releases `permit` meanwhile, so that fills of local content do not wait for the network.
+    async fn read_remote_segment(self: Arc<Self>) -> Option<Arc<VerifiedSegment>> {
+        let reader = self.server.store.get_remote_reader()?;
         let permits = self.permit.lock().take()?.semaphore().clone();
-        let content = (self.server.peer_reader)(segment).await?;
+        let remote_read_permits = &self.edge.remote_read_permits[usize::from(self.unit.is_bulk())];
+        let _remote_read_permit = remote_read_permits.acquire().await;
+        let content = reader.read_segment(self.unit.segment()).await?;
         let permit = permits.acquire_owned().await.ok();
         *self.permit.lock() = permit;
         Some(content)
@@ -299,12 +291,11 @@ async fn serve_segment(
     let chunks = (server.store).stream_rotated_range(blob, unit.range(), first_offset);
     let mut chunks = chunks.boxed();
     let transfer = Transfer::start(server, &peer.name, unit).await?;
-    // Only a response of this origin may depend on this origin alone.
+    // Only a response of this origin may depend on this origin alone. For any other, status 404 sends
+    // the edge to an origin that has the blob.
     if transfer.server.store.is_pinned(blob) {
-        let transfer = transfer.clone();
-        let reader: PeerReader =
-            Arc::new(move |segment| Box::pin(transfer.clone().read_from_peers(segment)));
-        chunks = recovery::recover_chunks(chunks, &request, reader);
+        let read_segment = transfer.clone().read_remote_segment();
+        chunks = remote::continue_remotely(chunks, &request, read_segment);
     }
     let first_chunk = chunks.try_next().await.map_err(|error| match error {
         ReadError::Missing(_) | ReadError::Corrupt(_) => {
@@ -346,8 +337,9 @@ async fn serve_segment(
 mod tests {
     use std::time::SystemTime;
 
+    use bytes::Bytes;
     use splitkey_link::Role;
-    use splitkey_store::BlobRef;
+    use splitkey_store::{BlobRef, Proof, Segment};
 
     use super::*;
     use crate::admission::AdmissionConfig;
@@ -363,7 +355,6 @@ mod tests {
             Admission::new(&config),
             watch::channel(Arc::default()).1,
             SentBlobs::default(),
-            Arc::new(|_| Box::pin(async { None })),
         )
     }
 
@@ -437,17 +428,16 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn recovered_stream_equals_that_of_an_intact_copy() {
+    async fn remotely_continued_stream_equals_that_of_an_intact_copy() {
         let directory = tempfile::tempdir().unwrap();
         let store = BlobStore::open(directory.path()).unwrap();
         let content = Bytes::from_iter((0..251).cycle().take(3 * CHUNK_SIZE as usize + 1000));
         let blob = store.insert(&content).unwrap();
-        let reader: PeerReader = Arc::new(move |_| {
-            Box::pin(std::future::ready(Some((
-                Proof::prove_content(&content).1,
-                content.clone(),
-            ))))
-        });
+        let encoded = store
+            .encode_range(blob, 0..blob.size)
+            .flat_map(Result::unwrap);
+        let fetched = VerifiedSegment::decode(Segment { blob, index: 0 }, &encoded.collect());
+        let fetched = Arc::new(fetched.unwrap());
         for (first_chunk_index, intact_count) in [(0, 0), (0, 2), (2, 1), (2, 3)] {
             let mut request = SegmentRequest::new(Segment { blob, index: 0 }, Purpose::Fill);
             request.layout.first_chunk_index = first_chunk_index;
@@ -456,9 +446,10 @@ mod tests {
             };
             let damaged = (read_chunks().take(intact_count))
                 .chain(stream::iter([Err(ReadError::Corrupt(blob))]));
-            let recovered = recovery::recover_chunks(damaged.boxed(), &request, reader.clone());
+            let read_segment = std::future::ready(Some(fetched.clone()));
+            let continued = remote::continue_remotely(damaged.boxed(), &request, read_segment);
             let expected = read_chunks().map_ok(Vec::from).try_concat().await.unwrap();
-            assert!(recovered.map_ok(Vec::from).try_concat().await.unwrap() == expected);
+            assert!(continued.map_ok(Vec::from).try_concat().await.unwrap() == expected);
         }
     }
 

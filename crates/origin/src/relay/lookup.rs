@@ -1,7 +1,8 @@
 //! Asks the store whether it has blobs, and loads those that may be pushed. That needs system calls, so
-//! the engine only batches them.
+//! the engine only batches them. A blob that the disk lacks counts as present if the remote source has it.
 
-use splitkey_store::BlobStore;
+use futures::future::join_all;
+use splitkey_store::{BlobStore, RemoteReader};
 use splitkey_tagging::Tagging;
 
 use super::engine::ConnectionKey;
@@ -22,6 +23,26 @@ pub struct LookupBatch {
 
 #[must_use]
 pub struct LookupResults(pub(super) Vec<(ConnectionKey, Vec<Lookup>)>);
+
+/// The results of one connection, of which some blob is not on the disk.
+#[must_use]
+pub struct RemoteLookup {
+    reader: RemoteReader,
+    key: ConnectionKey,
+    results: Vec<Lookup>,
+}
+
+impl RemoteLookup {
+    pub async fn run(mut self) -> LookupResults {
+        let absent = self.results.iter_mut().filter(|lookup| !lookup.is_present);
+        let reader = &self.reader;
+        let queries = Vec::from_iter(absent.map(|lookup| async move {
+            lookup.is_present = reader.contains(lookup.blob).await;
+        }));
+        join_all(queries).await;
+        LookupResults(vec![(self.key, self.results)])
+    }
+}
 
 impl LookupBatch {
     /// Returns the results that the kernel's caches give, and any other lookups. Does not wait for the
@@ -54,8 +75,9 @@ impl LookupBatch {
         (results, (!self.lookups.is_empty()).then_some(self))
     }
 
-    /// Blocks on the file system, and reports the missing blobs for repair.
-    pub fn run(self) -> LookupResults {
+    /// Blocks on the file system, and reports the missing blobs for repair. Their connections are returned
+    /// separately, so that no other waits for the network.
+    pub fn run(self) -> (LookupResults, Vec<RemoteLookup>) {
         let run_lookup = |LookupRequest {
                               blob,
                               needs_content,
@@ -72,13 +94,21 @@ impl LookupBatch {
                 content,
             }
         };
-        let results = self
-            .lookups
-            .into_iter()
-            .map(|(key, requests, mut results)| {
-                results.extend(requests.into_iter().map(run_lookup));
-                (key, results)
-            });
-        LookupResults(results.collect())
+        let (mut finished, mut remote_lookups) = (Vec::new(), Vec::new());
+        for (key, requests, mut results) in self.lookups {
+            results.extend(requests.into_iter().map(run_lookup));
+            match self.store.get_remote_reader() {
+                Some(reader) if results.iter().any(|lookup| !lookup.is_present) => {
+                    let reader = reader.clone();
+                    remote_lookups.push(RemoteLookup {
+                        reader,
+                        key,
+                        results,
+                    });
+                }
+                _ => finished.push((key, results)),
+            }
+        }
+        (LookupResults(finished), remote_lookups)
     }
 }

@@ -25,7 +25,7 @@ use super::{
     BarrierBatch, Dependencies, Engine, InputClock, InputEpoch, LinkError, LinkIndex,
     LookupResults, PendingBarrier,
     load::{LoadConfig, LoadSampler},
-    lookup::LookupBatch,
+    lookup::{LookupBatch, RemoteLookup},
     moderation::Moderation,
     poller::Poller,
     scheduler::ReadQuotas,
@@ -115,7 +115,9 @@ pub(super) struct Worker {
     moderation: Moderation,
     /// Runs `lookups` on its blocking threads.
     runtime: Handle,
-    lookups: FuturesUnordered<JoinHandle<LookupResults>>,
+    lookups: FuturesUnordered<JoinHandle<(LookupResults, Vec<RemoteLookup>)>>,
+    /// At most one for each connection.
+    remote_lookups: FuturesUnordered<JoinHandle<LookupResults>>,
     /// Batches whose disk reads the kernel has begun, each with the time of its second attempt.
     deferred_lookups: VecDeque<(Instant, LookupBatch)>,
     probe_at: Instant,
@@ -160,6 +162,7 @@ impl Worker {
             moderation: Moderation::new(input_interval, now),
             runtime: Handle::current(),
             lookups: FuturesUnordered::new(),
+            remote_lookups: FuturesUnordered::new(),
             deferred_lookups: VecDeque::new(),
             probe_at: now,
             request_wait: None,
@@ -513,8 +516,15 @@ impl Worker {
         }
         loop {
             // A batch fails only when the runtime shuts down.
-            while let Poll::Ready(Some(Ok(results))) =
+            while let Poll::Ready(Some(Ok((results, remote_lookups)))) =
                 (self.lookups).poll_next_unpin(&mut Context::from_waker(waker))
+            {
+                self.engine.complete_lookups(results, now);
+                let queries = remote_lookups.into_iter().map(RemoteLookup::run);
+                (self.remote_lookups).extend(queries.map(|query| self.runtime.spawn(query)));
+            }
+            while let Poll::Ready(Some(Ok(results))) =
+                (self.remote_lookups).poll_next_unpin(&mut Context::from_waker(waker))
             {
                 self.engine.complete_lookups(results, now);
             }

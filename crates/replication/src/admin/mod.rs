@@ -154,6 +154,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::get_attributes)
         .add_handler(queries::list_page)
         .add_handler(transfers::find_missing)
+        .add_handler(transfers::check_copies)
         .add_handler(transfers::get_lost_blobs)
         .add_handler(transfers::find_absent)
         .add_handler(transfers::check_space)

@@ -1,8 +1,12 @@
 //! Requests that move blobs between a publisher and an origin.
 
-use std::io::{self, Read};
+use std::{
+    io::{self, Read},
+    time::Duration,
+};
 
 use axum::{Extension, body::Body, extract::State};
+use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use splitkey_admin_api::{pack, publishing::*};
 use splitkey_link::{
@@ -12,7 +16,10 @@ use splitkey_link::{
 use splitkey_store::{BlobRef, stream::get_encoded_size};
 
 use super::{Context, Replicator, Reply, RequestError};
-use crate::repair;
+use crate::{repair::list_missing, voter_check::examine_store};
+
+/// An examination of a large store continues in the background after this time.
+const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) async fn find_missing(context: Context, request: FindMissing) -> Reply<FindMissing> {
     let (replicator, mut blobs) = (&context.replicator, request.blobs);
@@ -21,38 +28,43 @@ pub(super) async fn find_missing(context: Context, request: FindMissing) -> Repl
     if missing.len() == blobs.len() {
         return Ok(missing);
     }
-    // An upload is recorded before it is stored, so the state is read after the store.
+    // A blob is recorded before it is uploaded, so the state is read after the store.
     let (state, missing) = (context.read_state().await?, FxHashSet::from_iter(missing));
     blobs.retain(|blob| missing.contains(blob) || state.is_unconfirmed(blob));
     Ok(blobs)
 }
 
 pub(super) async fn find_absent(context: Context, request: FindAbsent) -> Reply<FindAbsent> {
-    let missing = context.replicator.find_missing(request.blobs).await;
-    if request.should_repair {
-        context.replicator.check_presence(missing.clone()).await;
-    }
-    Ok(missing)
+    Ok((context
+        .replicator
+        .find_absent(request.blobs, request.should_repair))
+    .await)
 }
 
+pub(super) async fn check_copies(context: Context, request: CheckCopies) -> Reply<CheckCopies> {
+    let (state, paths) = (context.read_state().await?, request.paths);
+    let tree = (state.get_tree_for_paths(request.generation, &paths)?).clone();
+    let list_blobs = context.replicator.run_blocking(move |_| {
+        let children =
+            (paths.iter()).flat_map(|path| tree.iter_children(path, b"").into_iter().flatten());
+        let blobs = children.filter_map(|(_, entry)| entry.content.as_blob().copied());
+        Vec::from_iter(blobs.filter(|blob| !state.get_takedowns().contains(blob)))
+    });
+    context.replicator.check_copies(&list_blobs.await).await
+}
+
+/// The request names no paths, so it must not cost more than a listing of this origin's store.
 pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<GetLostBlobs> {
-    let generation = context.read_state().await?.generation();
-    let (lost, mut blobs) = tokio::join!(
-        repair::find_lost_blobs(&context.replicator, generation),
-        repair::find_unrepairable_blobs(&context.replicator, generation)
-    );
-    blobs.extend(lost.map_err(RequestError::from_transient)?);
-    // An upload is recorded before it is stored, so the state is read after the stores.
+    let replicator = &context.replicator;
+    context.read_state().await?;
+    let _ = tokio::time::timeout(EXAMINATION_TIMEOUT, examine_store(replicator)).await;
+    let missing = list_missing(replicator).await?;
+    let mut blobs = replicator.check_copies(&missing).await?.blobs_to_upload;
+    // A blob is recorded before it is uploaded, so the state is read after the stores.
     blobs.extend(context.read_state().await?.iter_unconfirmed_blobs());
     blobs.sort_unstable();
     blobs.dedup();
     Ok(blobs)
-}
-
-/// Calls [`Replicator::record_upload`] on the thread of a transfer.
-fn record_upload_blocking(replicator: &Replicator, blobs: &[BlobRef]) -> io::Result<()> {
-    let recording = replicator.record_upload(blobs.into());
-    (tokio::runtime::Handle::current().block_on(recording)).map_err(io::Error::other)
 }
 
 pub(super) async fn check_space(
@@ -78,7 +90,6 @@ pub(super) async fn upload_stripe(
             let message = format!("a blob of {} bytes must be sent in a pack", blob.size);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        record_upload_blocking(&notifier, &[blob])?;
         let upload = notifier.0.exchange.begin_upload(blob)?;
         // The pull of a smaller blob would hold a shared permit until the upload ends.
         if stripe.index == 0 && blob.size > pack::MAX_PACK_SIZE {
@@ -115,9 +126,7 @@ pub(super) async fn upload_pack(
     body: Body,
 ) -> Result<(), rpc::Rejection> {
     let _permit = replicator.acquire_client_permit(&peer.name)?;
-    let recorder = replicator.clone();
-    let receive =
-        replicator.receive_pack(body, move |blobs| record_upload_blocking(&recorder, blobs));
+    let receive = replicator.receive_pack(body);
     let receive = replicator.0.disk_probe.run_unless_stalled(receive);
     let blobs = receive.await.flatten().map_err(RequestError::Storage)?;
     Ok(replicator.confirm_blobs(blobs).await?)
@@ -128,12 +137,19 @@ pub(super) async fn download_pack(
     Extension(peer): Extension<PeerIdentity>,
     Postcard(blobs): Postcard<Vec<BlobRef>>,
 ) -> Result<Body, rpc::Rejection> {
-    if let Some(blob) = replicator.store_locally(blobs.clone()).await.first() {
-        let cause = format!("no reachable origin holds blob {}", blob.hash);
-        return Err(RequestError::Unavailable(cause).into());
+    let (view, absent) = (
+        replicator.get_cluster_view(),
+        replicator.find_missing(blobs.clone()).await,
+    );
+    let mut counts = replicator.count_copies(&view, &absent);
+    while let Some(count) = counts.next().await {
+        if let Some(blob) = count.blobs.iter().find(|blob| !count.has_holder(blob)) {
+            let cause = format!("no reachable origin holds blob {}", blob.hash);
+            return Err(RequestError::Unavailable(cause).into());
+        }
     }
     let permit = replicator.acquire_client_permit(&peer.name)?;
-    Ok(replicator.send_pack(blobs, None, Some(permit)))
+    Ok(replicator.send_client_pack(blobs, FxHashSet::from_iter(absent.clone()), permit))
 }
 
 pub(super) async fn download_snapshot(

@@ -34,8 +34,8 @@ use tokio::{
 use super::{
     admin::RequestError,
     free_space::{FreeSpace, SpaceReservation},
+    metrics::SENT_BYTES,
     peer_api::{GetAvailability, SEGMENT_ROUTE},
-    replicator::SENT_BYTES,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,8 +47,6 @@ pub(super) struct Exchange {
     segment_clients: [rpc::Client; CONNECTIONS_PER_PEER],
     /// Requests sent to each peer, which take its connections in turn.
     request_counts: Mutex<FxHashMap<String, usize>>,
-    /// By peer. See [`Self::lock_peer_read`].
-    read_locks: Mutex<FxHashMap<String, Arc<tokio::sync::Mutex<()>>>>,
     /// When each peer last sent a part of any segment.
     receipt_times: Mutex<FxHashMap<String, Instant>>,
     incoming: Mutex<FxHashMap<BlobRef, Weak<IncomingBlob>>>,
@@ -116,7 +114,6 @@ impl Exchange {
             control_client: rpc::Client::new(credentials.clone()),
             segment_clients: std::array::from_fn(|_| rpc::Client::new(credentials.clone())),
             request_counts: Mutex::default(),
-            read_locks: Mutex::default(),
             receipt_times: Mutex::default(),
             incoming: Mutex::default(),
             creation_lock: Mutex::default(),
@@ -344,13 +341,6 @@ impl Exchange {
             Ok(encoded.into())
         };
         timeout(pack::STALL_TIMEOUT, transfer).await?
-    }
-
-    /// Admits one read for a response from `peer` at a time. More would take the link from the repairs
-    /// that the edges' fills wait for.
-    pub async fn lock_peer_read(&self, peer: &Endpoint) -> tokio::sync::OwnedMutexGuard<()> {
-        let lock = Arc::clone(self.read_locks.lock().entry(peer.name.clone()).or_default());
-        lock.lock_owned().await
     }
 
     pub fn get_receipt_time(&self, peer: &Endpoint) -> Option<Instant> {

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Parser;
+use splitkey_admin_api::publishing::CopyCheck;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
     CommitOptions, Deletion, DeletionLimit, Hasher, MountPoints, PatternSet, Planner, PublishError,
@@ -146,9 +147,15 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             max_file_count: arguments.max_delete,
             lost_mount_points: mount_points.record_scan(&directories),
         };
-        let mut plan = planner
-            .plan_publish(&directories, &scanner, deletion, &limit)
-            .await?;
+        let check_copies = async {
+            match arguments.commit.dry_run {
+                true => Ok(CopyCheck::default()),
+                false => planner.check_copies(&directories).await,
+            }
+        };
+        let planning = planner.plan_publish(&directories, &scanner, deletion, &limit);
+        let (copy_check, mut plan) = tokio::try_join!(check_copies, planning)?;
+        plan.add_uploads(copy_check, &directories);
         (scanner.symlink_mapper).report_aliased_targets(prefix, &plan.changes);
         // --max-delete confirms that a mount is gone.
         if arguments.max_delete.is_none() {

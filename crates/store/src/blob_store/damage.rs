@@ -12,16 +12,18 @@ impl BlobStore {
     /// Reads the unreadable packs and the corrupt blobs again, because a read error may be transient.
     /// Returns whether any of them has become readable.
     pub fn recheck_damage(&self) -> bool {
-        let mut has_recovered = self
+        let mut has_become_readable = self
             .0
             .packs
             .reload_unreadable_packs(|blob| !self.contains(blob));
-        // A reloaded pack may have content that was taken down while it was unreadable.
-        self.0.commit_count.fetch_add(has_recovered.into(), SeqCst);
         for blob in self.0.corrupt.list_blobs() {
-            has_recovered |= self.has_copy(blob) && self.verify_blob(blob).is_ok();
+            has_become_readable |= self.has_copy(blob) && self.verify_blob(blob).is_ok();
         }
-        has_recovered
+        // That content may have been taken down meanwhile, or may end a record of its loss.
+        self.0
+            .commit_count
+            .fetch_add(has_become_readable.into(), SeqCst);
+        has_become_readable
     }
 
     /// Subscribes to the blobs that reads find missing or corrupt. Every failed read reports again,
@@ -40,14 +42,9 @@ impl BlobStore {
         self.0.loss_sender.subscribe()
     }
 
-    /// Tells the subscribers that `blob` is missing or corrupt, and that no other origin can supply it.
+    /// Tells the subscribers that `blob` is missing or corrupt, and that no remote source can supply it.
     pub fn report_loss(&self, blob: BlobRef) {
         let _ = self.0.loss_sender.send(blob);
-    }
-
-    /// Tells whether [`Self::take_damage_reports`] would return `blob`. Does not block.
-    pub fn has_damage_report(&self, blob: BlobRef) -> bool {
-        self.0.damage_reports.lock().contains(&blob)
     }
 
     /// Returns the blobs that were reported since the last call. Unlike a subscription, it omits none.

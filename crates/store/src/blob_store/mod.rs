@@ -6,6 +6,7 @@ mod health;
 mod pins;
 mod presence;
 mod read;
+mod remote;
 mod removal;
 
 use std::{
@@ -24,7 +25,7 @@ use self::commit::sync_paths;
 pub(crate) use self::read::READ_SIZE;
 pub use self::read::{ProofCache, ReadError};
 use crate::{
-    BlobRef,
+    BlobRef, RemoteReader,
     blob_file::BlobFile,
     check_format_version,
     corruption::{CorruptBlobs, is_damage},
@@ -64,6 +65,7 @@ struct StoreState {
     damage_reports: Mutex<FxHashSet<BlobRef>>,
     damage_sender: broadcast::Sender<BlobRef>,
     loss_sender: broadcast::Sender<BlobRef>,
+    remote: OnceLock<RemoteReader>,
 }
 
 impl BlobStore {
@@ -101,6 +103,7 @@ impl BlobStore {
             damage_reports: Mutex::default(),
             damage_sender: broadcast::Sender::new(1024),
             loss_sender: broadcast::Sender::new(1024),
+            remote: OnceLock::new(),
         }));
         // The directory itself stays, because a full disk could not create it again.
         for entry in staging_directories.iter().flat_map(fs::read_dir).flatten() {

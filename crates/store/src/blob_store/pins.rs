@@ -52,9 +52,9 @@ impl BlobStore {
             .renew_lease(blob, Instant::now())
     }
 
-    /// Ends the lease on `blob` if it can no longer be renewed. Does not block.
-    pub fn end_unrenewable_lease(&self, blob: BlobRef) {
-        (self.0.pins.lock_leases(blob)).end_unrenewable_lease(blob, Instant::now());
+    /// Ends the lease on the taken-down `blob`, unless a read is still renewing it. Does not block.
+    pub fn end_idle_lease(&self, blob: BlobRef) {
+        (self.0.pins.lock_leases(blob)).end_idle_lease(blob, Instant::now());
     }
 
     pub fn list_leases(&self) -> Vec<SavedLease> {

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use rustc_hash::FxHashMap;
 use rustix::{
     fs::{AtFlags, statat},
     io::Errno,
@@ -13,13 +14,38 @@ use crate::{
     blob_file::get_file_size,
     io_mode::IoMode,
     layout::{format_relative_path, list_directory},
+    pack::Location,
 };
 
 impl BlobStore {
     /// Tells, with at most one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
     pub fn contains(&self, blob: BlobRef) -> bool {
+        self.contains_with(blob, |location| {
+            self.read_size(&location.format_pack_path())
+        })
+    }
+
+    /// Returns those of `blobs` for which [`Self::contains`] fails, with one `stat` for each file or pack.
+    pub fn select_absent(&self, mut blobs: Vec<BlobRef>) -> Vec<BlobRef> {
+        let mut pack_sizes = FxHashMap::default();
+        blobs.retain(|blob| {
+            !self.contains_with(*blob, |location| {
+                let read_size = || self.read_size(&location.format_pack_path());
+                *pack_sizes
+                    .entry(location.get_pack())
+                    .or_insert_with(read_size)
+            })
+        });
+        blobs
+    }
+
+    fn contains_with(
+        &self,
+        blob: BlobRef,
+        read_pack_size: impl FnOnce(Location) -> Result<u64, Errno>,
+    ) -> bool {
         let has_full_length = match self.0.packs.find_blob(blob) {
-            Some(location) => (self.read_size(&location.format_pack_path()))
+            Some(location) => read_pack_size(location)
                 .is_ok_and(|size| size >= location.get_offset() + get_file_size(blob)),
             None => self.read_file_size(blob) == Ok(get_file_size(blob)),
         };

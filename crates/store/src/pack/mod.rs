@@ -55,6 +55,10 @@ impl Location {
         }
     }
 
+    pub fn get_pack(&self) -> PackId {
+        self.pack
+    }
+
     /// Returns a path relative to the store's directory.
     pub fn format_pack_path(&self) -> String {
         format!("{PACK_DIRECTORY}/{}", self.pack)
