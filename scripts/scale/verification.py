@@ -124,7 +124,10 @@ class Verification:
                 if is_first_origin:
                     config = f"--config={self.data_directory}/{origins[0].name}.toml"
                     backup = self.data_directory / "backup"
-                    subprocess.run(["splitkey", "restore", config, backup], check=True)
+                    subprocess.run(
+                        ["splitkey", "restore", "--replace-site", config, backup],
+                        check=True,
+                    )
             case "compare" if "recorder" in self.roles:
                 self.compare_content()
         return True

@@ -85,11 +85,11 @@ fn second_bootstrap_reuses_no_date_and_guards_resumes() -> Result<()> {
         cluster.publish_files(&[("file", "new content")])
     };
     let dates = publish_lost_versions(&cluster)?;
-    bootstrap_empty_origin("bootstrap")?;
+    bootstrap_empty_origin("bootstrap --replace-site")?;
     cluster.origins[0].restart()?;
     assert_unrelated_to_lost_versions(&cluster, "/file", &dates)?;
 
-    bootstrap_empty_origin("bootstrap --first")?;
+    bootstrap_empty_origin("bootstrap --first --replace-site")?;
     get_date(&cluster, "/file")?;
     assert_eq!(
         get_status(&cluster, "/file", &[("Range", "bytes=1-")])?,

@@ -7,7 +7,7 @@ pub mod state;
 
 pub use consensus::{
     BarrierHandle, BarrierSchedule, BlobCheckRequest, Catalog, ClusterView, ConsensusConfig,
-    DeclareLost, FreshState, LogHistory, OriginMember, ProposeError, StateVersion, Unavailable,
-    admin, fetch_awaited_origins, restore_catalog,
+    DeclareLost, FreshState, LogHistory, OriginMember, ProposeError, RestorePurpose, StateVersion,
+    Unavailable, admin, fetch_awaited_origins, restore_catalog,
 };
 pub use state::{CatalogState, Command, Outcome, Resolution};

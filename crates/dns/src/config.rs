@@ -22,6 +22,13 @@ pub struct DnsConfig {
     pub location: LocationConfig,
 }
 
+impl DnsConfig {
+    /// A DNS server has no data directory, but renews its certificate in place.
+    pub fn get_cluster_record_path(&self) -> PathBuf {
+        self.credentials.certificate.with_extension("cluster-1")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ZoneConfig {

@@ -12,7 +12,7 @@ use splitkey_admin_api::{
     cuts::CutEvidence,
     evidence::{GetCutEvidence, ReportDnsStates},
 };
-use splitkey_link::{Endpoint, origin_membership::OriginMembership, rpc};
+use splitkey_link::rpc;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -31,7 +31,6 @@ const MIN_PACING_DELAY: Duration = Duration::from_millis(200);
 pub(crate) struct EvidenceExchange {
     state: Arc<SteeringState>,
     client: rpc::Client,
-    pub membership: OriginMembership,
     pub verdicts: Mutex<Verdicts>,
 }
 
@@ -40,7 +39,6 @@ impl EvidenceExchange {
         Arc::new(Self {
             state,
             client,
-            membership: OriginMembership::default(),
             verdicts: Mutex::default(),
         })
     }
@@ -69,18 +67,6 @@ impl EvidenceExchange {
         tokio::join!(send_reports, poll_evidence, start_tests);
     }
 
-    /// A configured address takes precedence.
-    pub fn list_origins(&self) -> Vec<Endpoint> {
-        let mut origins = self.state.settings.load().origins.clone();
-        for member in &*self.state.members.lock() {
-            if origins.iter().all(|origin| origin.name != member.name) {
-                origins.push(member.clone());
-            }
-        }
-        self.membership.retain_members(&mut origins);
-        origins
-    }
-
     /// Tells every origin this server's probe token, and which edges are in DNS.
     pub async fn report_states(&self) {
         let states = self.state.table.load().list_states();
@@ -88,7 +74,7 @@ impl EvidenceExchange {
         let requests: Vec<_> = (chunks.chain(states.is_empty().then_some(&[][..])))
             .map(|states| (*PROBE_TOKEN, states.to_vec()))
             .collect();
-        let origins = self.list_origins();
+        let origins = self.state.cluster.list_origins();
         let calls = origins.iter().flat_map(|origin| {
             (requests.iter()).map(|request| self.client.invoke(ReportDnsStates, origin, request))
         });
@@ -96,7 +82,7 @@ impl EvidenceExchange {
     }
 
     async fn fetch_evidence(&self) {
-        let origins = self.list_origins();
+        let origins = self.state.cluster.list_origins();
         let calls = (origins.iter()).map(|origin| {
             timeout(
                 EVIDENCE_TIMEOUT,

@@ -90,8 +90,7 @@ impl Monitor {
         };
         tokio::join!(
             monitor.follow_revocations(&client),
-            (monitor.exchange.membership)
-                .follow_removed_origins(&client, || monitor.exchange.list_origins()),
+            monitor.state.cluster.clone().run(client.clone()),
             (monitor.origin_addresses).follow_endpoints(|| monitor.list_origin_endpoints()),
             monitor.publish_tables(&client),
             monitor.exchange.run()
@@ -100,17 +99,15 @@ impl Monitor {
 
     async fn follow_revocations(&self, client: &rpc::Client) {
         loop {
-            let origins = self.exchange.list_origins();
+            let origins = self.state.cluster.list_origins();
             let wait_for_other_origins = async {
-                while self.exchange.list_origins() == origins {
+                while self.state.cluster.list_origins() == origins {
                     sleep(TABLE_INTERVAL).await;
                 }
             };
             let follow_origin = async |origin| {
-                let list_origins = || self.exchange.list_origins();
                 tokio::join!(
                     follow_revocations(client, origin),
-                    (self.exchange.membership).follow_origin(client, origin, list_origins),
                     self.poll_origin(client, origin)
                 )
             };
@@ -153,7 +150,7 @@ impl Monitor {
 
     /// Drops obsolete replies, and takes the members from the others. Returns whether they are the first.
     fn update_members(&self) -> bool {
-        let (origins, mut replies) = (self.exchange.list_origins(), self.replies.lock());
+        let (origins, mut replies) = (self.state.cluster.list_origins(), self.replies.lock());
         replies.retain(|name, reply| {
             reply.time.elapsed() < REPLY_LIFETIME
                 && origins.iter().any(|origin| origin.name == *name)
@@ -280,7 +277,7 @@ impl Monitor {
                     reported_addresses.insert(name.clone(), report.origin_addresses.clone());
                 }
             }
-            let origins = self.exchange.list_origins();
+            let origins = self.state.cluster.list_origins();
             reported_addresses.retain(|name, _| origins.iter().any(|origin| origin.name == *name));
             let mut origin_addresses = HashSet::from_iter(self.origin_addresses.list_addresses());
             origin_addresses.extend(reported_addresses.values().flatten());

@@ -28,7 +28,7 @@ use hickory_server::{
     zone_handler::MessageResponseBuilder,
 };
 use serde::{Deserialize, Serialize};
-use splitkey_link::{Credentials, Endpoint, rpc};
+use splitkey_link::{Credentials, Endpoint, cluster_follower::ClusterFollower, rpc};
 
 use crate::{
     DnsConfig,
@@ -51,6 +51,7 @@ pub struct DnsServer(Arc<SteeringState>);
 pub(crate) struct SteeringState {
     pub settings: ArcSwap<Settings>,
     pub table: ArcSwap<EdgeTable>,
+    pub cluster: Arc<ClusterFollower>,
     /// The cluster's members, which the configuration need not list in full.
     pub members: parking_lot::Mutex<Vec<Endpoint>>,
 }
@@ -89,6 +90,12 @@ impl DnsServer {
         let handler = Self(Arc::new(SteeringState {
             settings: ArcSwap::new(Settings::load(config)?),
             table: ArcSwap::default(),
+            cluster: ClusterFollower::open(
+                config.get_cluster_record_path(),
+                &credentials,
+                config.origins.clone(),
+                true,
+            ),
             members: Default::default(),
         }));
         let mut server = Server::new(handler.clone());
@@ -121,6 +128,7 @@ impl DnsServer {
     /// Applies everything but the listen addresses. On an error nothing changes.
     pub fn reload(&self, config: &DnsConfig) -> anyhow::Result<()> {
         self.0.settings.store(Settings::load(config)?);
+        self.0.cluster.set_configured_origins(&config.origins);
         Ok(())
     }
 

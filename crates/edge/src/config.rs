@@ -51,6 +51,12 @@ pub struct EdgeConfig {
     pub control: ControlConfig,
 }
 
+impl EdgeConfig {
+    pub fn get_cluster_record_path(&self) -> PathBuf {
+        self.data_directory.join("cluster-1")
+    }
+}
+
 fn get_default_metrics_address() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 9401).into()
 }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,12 +12,12 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint, Placement, Role,
+    cluster_follower::ClusterFollower,
     digest::{TokenKey, TokenKeyId},
     fleet::{
         AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply,
         Member, MembershipDelta, SendHeartbeat, VERSION_INTERVAL,
     },
-    origin_membership::OriginMembership,
     revocation::follow_revocations,
     rpc,
 };
@@ -28,7 +27,7 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::token_keys::TokenKeys;
+use crate::{config::EdgeConfig, token_keys::TokenKeys};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new edge polls the membership at this interval for [`START_UP_TIME`], so that edges started
@@ -59,10 +58,7 @@ impl Default for ControlConfig {
 pub struct Control(Arc<ControlState>);
 
 struct ControlState {
-    configured_origins: watch::Sender<Vec<Endpoint>>,
-    /// The announced origins. A configured one with the same name takes precedence.
-    discovered_origins: Mutex<Vec<Endpoint>>,
-    origin_membership: OriginMembership,
+    cluster: Arc<ClusterFollower>,
     origins: watch::Sender<Vec<Endpoint>>,
     members: watch::Sender<Arc<Vec<Member>>>,
     token_keys: TokenKeys,
@@ -78,14 +74,19 @@ struct Membership {
 }
 
 impl Control {
-    pub fn new(origins: Vec<Endpoint>, data_directory: &Path) -> Self {
+    /// Must precede the edge's first connection to an origin.
+    pub fn new(config: &EdgeConfig, credentials: &Credentials) -> Self {
+        let cluster = ClusterFollower::open(
+            config.get_cluster_record_path(),
+            credentials,
+            config.origins.clone(),
+            config.control.discover_origins,
+        );
         Self(Arc::new(ControlState {
-            origins: watch::Sender::new(origins.clone()),
-            configured_origins: watch::Sender::new(origins),
-            discovered_origins: Mutex::default(),
-            origin_membership: OriginMembership::default(),
+            origins: watch::Sender::new(cluster.list_origins()),
+            cluster,
             members: watch::Sender::default(),
-            token_keys: TokenKeys::open(data_directory),
+            token_keys: TokenKeys::open(&config.data_directory),
             membership: Mutex::default(),
             stop_signal: CancellationToken::new(),
         }))
@@ -102,13 +103,7 @@ impl Control {
 
     /// Adds `origins`, or replaces their addresses. One that they omit stays until the cluster removes it.
     pub fn update_configured_origins(&self, origins: &[Endpoint]) {
-        self.0.configured_origins.send_if_modified(|configured| {
-            let has_changed = origins.iter().any(|origin| !configured.contains(origin));
-            if has_changed {
-                *configured = merge_origins(origins, configured);
-            }
-            has_changed
-        });
+        self.0.cluster.extend_configured_origins(origins);
     }
 
     /// Returns whether the edge has learned the fleet's membership.
@@ -142,12 +137,13 @@ impl Control {
         });
         let mut origins = self.subscribe_origins();
         origins.mark_changed();
-        let background_sender = sender.clone();
+        let (state, following_sender) = (self.0.clone(), sender.clone());
         splitkey_link::spawn_supervised(async move {
-            let HeartbeatSender { state, client, .. } = &*background_sender;
-            let list_origins = || state.origins.borrow().clone();
             tokio::join!(
-                (state.origin_membership).follow_removed_origins(client, list_origins),
+                state.cluster.clone().run(following_sender.client.clone()),
+                state
+                    .cluster
+                    .watch_origins(|| following_sender.set_origins()),
                 (state.stop_signal).run_until_cancelled(state.token_keys.save_keys())
             );
         });
@@ -156,21 +152,6 @@ impl Control {
         splitkey_link::spawn_supervised(async move {
             while revocations.changed().await.is_ok() {
                 revoking_sender.remove_revoked_nodes();
-            }
-        });
-        let (mut configured_origins, configuring_sender) =
-            (self.0.configured_origins.subscribe(), sender.clone());
-        splitkey_link::spawn_supervised(async move {
-            while configured_origins.changed().await.is_ok() {
-                configuring_sender.set_origins();
-            }
-        });
-        let (mut reports, updating_sender) =
-            (self.0.origin_membership.subscribe_reports(), sender.clone());
-        splitkey_link::spawn_supervised(async move {
-            while reports.changed().await.is_ok() {
-                let members = reports.borrow_and_update().get_members().to_vec();
-                updating_sender.update_origins(members);
             }
         });
         splitkey_link::spawn_supervised(async move {
@@ -197,13 +178,6 @@ impl Control {
     }
 }
 
-/// Returns `preferred`, followed by those of `others` that have another name.
-fn merge_origins(preferred: &[Endpoint], others: &[Endpoint]) -> Vec<Endpoint> {
-    let has_other_name =
-        |other: &&Endpoint| preferred.iter().all(|origin| origin.name != other.name);
-    Vec::from_iter((preferred.iter().chain(others.iter().filter(has_other_name))).cloned())
-}
-
 struct HeartbeatSender {
     state: Arc<ControlState>,
     config: ControlConfig,
@@ -217,11 +191,9 @@ struct HeartbeatSender {
 
 impl HeartbeatSender {
     async fn follow_origin(self: Arc<Self>, origin: Endpoint) {
-        let list_origins = || self.state.origins.borrow().clone();
         tokio::join!(
             (self.state.stop_signal)
                 .run_until_cancelled(self.clone().send_heartbeats(origin.clone())),
-            (self.state.origin_membership).follow_origin(&self.client, &origin, list_origins),
             follow_revocations(&self.client, &origin)
         );
     }
@@ -313,7 +285,8 @@ impl HeartbeatSender {
                     membership.members.remove(&name);
                 }
                 Change::Revoke(key) => credentials.add_revocations([key]),
-                Change::Origins(announced) => self.update_origins(announced),
+                // For edges of release 0.4.0. No read barrier precedes it.
+                Change::Origins(_) => {}
             }
         }
         self.publish_members(&membership);
@@ -334,26 +307,13 @@ impl HeartbeatSender {
         (self.state.members).send_replace(Arc::new(membership.members.values().cloned().collect()));
     }
 
-    fn update_origins(&self, announced: Vec<Endpoint>) {
-        // An origin that has not loaded the catalog yet announces an empty list.
-        if self.config.discover_origins && !announced.is_empty() {
-            *self.state.discovered_origins.lock() = announced;
-        }
-        self.set_origins();
-    }
-
     fn set_origins(&self) {
-        let discovered = self.state.discovered_origins.lock();
-        let mut origins = merge_origins(&self.state.configured_origins.borrow(), &discovered);
-        self.state.origin_membership.retain_members(&mut origins);
-        origins.retain(|origin| {
-            !self
-                .client
-                .credentials()
-                .is_revoked(Role::Origin, &origin.name)
+        // The sender's lock orders concurrent calls, so that an earlier list cannot come last.
+        self.state.origins.send_if_modified(|current| {
+            let (mut origins, credentials) =
+                (self.state.cluster.list_origins(), self.client.credentials());
+            origins.retain(|origin| !credentials.is_revoked(Role::Origin, &origin.name));
+            std::mem::replace(current, origins) != *current
         });
-        if *self.state.origins.borrow() != origins {
-            self.state.origins.send_replace(origins);
-        }
     }
 }

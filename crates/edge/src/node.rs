@@ -49,7 +49,7 @@ impl EdgeNode {
             .bind(config.link_address)
             .context("key `link_address`")?;
         let listener = NodeListener::new(listener, credentials.clone());
-        let control = Control::new(config.origins.clone(), &config.data_directory);
+        let control = Control::new(config, credentials);
         let fill_runtime = start_fill_runtime(config).context("cannot start the fill threads")?;
         let fill_context = fill_runtime.enter();
         let upstream = Upstream::new(

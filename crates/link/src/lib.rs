@@ -20,7 +20,6 @@ mod identity;
 pub mod join;
 mod listener;
 mod listener_set;
-pub mod origin_membership;
 mod outgoing;
 mod rate;
 mod relay_stream;

@@ -4,6 +4,7 @@
 
 pub mod access_log;
 pub mod admission;
+mod cluster_guard;
 pub mod config;
 mod connection;
 mod descriptor_exchange;

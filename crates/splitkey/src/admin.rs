@@ -8,7 +8,7 @@ use std::{
 use anyhow::Context;
 use serde::Deserialize;
 use splitkey_catalog::admin::{cancel_request, create_request_id};
-use splitkey_link::{CredentialFiles, Credentials, Endpoint, rpc};
+use splitkey_link::{CredentialFiles, Credentials, Endpoint, ExpectedCluster, rpc};
 use splitkey_publisher::{PublishError, Session};
 
 use crate::{
@@ -27,6 +27,18 @@ pub struct AdminConfig {
     pub origins: Vec<Endpoint>,
     /// A publisher's credential.
     pub credentials: CredentialFiles,
+    /// Commands then reach only the cluster of a `restore --rehearsal`, and otherwise never.
+    #[serde(default)]
+    pub rehearsal: bool,
+}
+
+impl AdminConfig {
+    /// Must precede the first connection of `credentials` to an origin.
+    pub(crate) fn require_cluster(&self, credentials: &Credentials) {
+        if self.rehearsal {
+            credentials.require_cluster(ExpectedCluster::Rehearsal.into());
+        }
+    }
 }
 
 impl ConfigFile for AdminConfig {
@@ -84,6 +96,7 @@ impl Admin {
         let config: AdminConfig = load_config(config_file)?;
         let credentials = load_credentials(&config.credentials)
             .with_context(|| config_file.display().to_string())?;
+        config.require_cluster(&credentials);
         splitkey_link::resolve_endpoints(&config.origins).await;
         renew_if_due(&config.credentials, &config.origins, &credentials).await;
         Ok(Self {

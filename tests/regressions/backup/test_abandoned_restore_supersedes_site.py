@@ -48,10 +48,11 @@ def test_abandoned_restore_supersedes_site():
         time.sleep(0.5)
         kill_origins(cluster)
         cluster.erase_disk(restored_origin)
-        run_checked(cluster, "restore", backup_directory, config=restored_origin["config"])
+        run_checked(cluster, "restore", "--replace-site", backup_directory, config=restored_origin["config"])
         start_without_others(cluster, [restored_origin])
         kill_origins(cluster)
         start_without_others(cluster, intact_origins)
+        run_checked(cluster, "recover", "--accept-data-loss", "--replace-site")
         cluster.publish_files({"index": b"confirmed"})
         require_condition(cluster.fetch_until_answered("/index", 20)[1] == b"confirmed", "the site does not serve")
 

@@ -56,7 +56,9 @@ def test_backup_ignores_write_error_at_close():
         log_line(f"backup: exit {backup.wait()}: {backup.stdout.read().strip()}")
         cluster.kill_node(cluster.origins[0])
         cluster.erase_disk(cluster.origins[0])
-        result = cluster.run_command("restore", server_directory / "backup", config=cluster.origins[0]["config"])
+        result = cluster.run_command(
+            "restore", "--replace-site", server_directory / "backup", config=cluster.origins[0]["config"]
+        )
     assert result.returncode == 0, (
         f"backup exited {backup.returncode}; restore exited {result.returncode}: {result.output.splitlines()[-1]}"
     )

@@ -30,7 +30,7 @@ def test_backup_saves_nothing_after_unnoticed_loss():
         log_line(backup.output)
         erase_origins(cluster)
         restoration = cluster.run_command(
-            "restore", directory, "--accept-data-loss", config=cluster.origins[0]["config"]
+            "restore", "--replace-site", directory, "--accept-data-loss", config=cluster.origins[0]["config"]
         )
     assert restoration.returncode == 0, (
         f"`backup` exited with {backup.returncode}, and `restore --accept-data-loss` then with {restoration.returncode}"

@@ -24,7 +24,7 @@ def test_backup_verify_cannot_repair_catalog():
         verification = cluster.run_command("backup", directory, "--verify")
         log_line("backup --verify:", verification.returncode, verification.output)
         erase_origins(cluster)
-        restoration = cluster.run_command("restore", directory, config=cluster.origins[0]["config"])
+        restoration = cluster.run_command("restore", "--replace-site", directory, config=cluster.origins[0]["config"])
     has_advice = verification.returncode != 0 and not verification.output.endswith("is damaged")
     assert restoration.returncode == 0 or has_advice, (
         f"`backup --verify` exited with {verification.returncode}, and `restore` then with {restoration.returncode}"

@@ -37,7 +37,7 @@ def test_cut_off_edge_follows_rehearsal():
         shutil.rmtree(spare["data_directory"])
         for member in members:
             delete_origin_entry(spare["config"], member)
-        run_checked(cluster, "restore", backup_directory, config=spare["config"])
+        run_checked(cluster, "restore", "--rehearsal", backup_directory, config=spare["config"])
         ports = f"{port}-{port + len(members) - 1}"
         rule = f"tcp dport {ports} drop; tcp sport {ports} drop;"
         ruleset = f"table inet partition {{ chain input {{ type filter hook input priority 0; {rule} }}; }}"

@@ -21,7 +21,7 @@ def test_if_generation_fails_across_restore():
         cluster.kill_node(origin)
         if not IS_CONTROL:
             cluster.erase_disk(origin)
-            run_checked(cluster, "restore", backup_directory, config=origin["config"])
+            run_checked(cluster, "restore", "--replace-site", backup_directory, config=origin["config"])
         cluster.restart_origins()
         options = ["--if-generation", get_generation(cluster), "--prefix"]
         cluster.publish_files({"index": b"first"}, *options, "/a")

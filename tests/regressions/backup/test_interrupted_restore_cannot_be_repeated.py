@@ -30,7 +30,7 @@ def test_interrupted_restore_cannot_be_repeated():
         erase_origins(cluster)
         trigger_path = Path(origin["data_directory"]) / ("blobs/staging" if IS_CONTROL else "catalog")
         process = subprocess.Popen(
-            [cluster.program, "restore", "--config", origin["config"], backup_directory],
+            [cluster.program, "restore", "--replace-site", "--config", origin["config"], backup_directory],
             preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
         )
         cluster.children.append(process)
@@ -43,7 +43,7 @@ def test_interrupted_restore_cannot_be_repeated():
             "and left",
             [path.name for path in Path(origin["data_directory"]).glob("catalog/*")],
         )
-        repetition = cluster.run_command("restore", backup_directory, config=origin["config"])
+        repetition = cluster.run_command("restore", "--replace-site", backup_directory, config=origin["config"])
         log_line("the repetition exited with", repetition.returncode, repetition.output)
         for node in cluster.origins:
             cluster.start_node(node)

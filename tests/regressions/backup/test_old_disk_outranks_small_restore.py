@@ -22,7 +22,7 @@ from regressions.support.waiting import wait_until
 IS_LATE = "--late" in ARGUMENTS
 
 
-@pytest.mark.bug("H95", "3", "2", "--late", xfail=True, strict=False)
+@pytest.mark.bug("H95", "3", "2", "--late")
 @pytest.mark.bug("H134", "2", "1")
 @pytest.mark.bug("H134", "4", "2")
 @pytest.mark.bug("H134", "5", "3", "--erase")
@@ -44,7 +44,7 @@ def test_old_disk_outranks_small_restore():
             cluster.kill_node(origin)
         for origin in restored_origins:
             cluster.erase_disk(origin)
-        run_checked(cluster, "restore", backup_directory, config=restored_origins[0]["config"])
+        run_checked(cluster, "restore", "--replace-site", backup_directory, config=restored_origins[0]["config"])
         for origin in restored_origins:
             cluster.start_node(origin)
         options = [f"--without={origin['name']}" for origin in old_origins]

@@ -41,7 +41,7 @@ def test_old_origin_outranks_restored_site():
         if "--forced" in ARGUMENTS:
             disk_copy.rename(restored_origins[0]["data_directory"])
         else:
-            run_checked(cluster, "restore", backup_directory, config=restored_origins[0]["config"])
+            run_checked(cluster, "restore", "--replace-site", backup_directory, config=restored_origins[0]["config"])
         for origin in restored_origins:
             cluster.start_node(origin)
         deadline = time.monotonic() + 60

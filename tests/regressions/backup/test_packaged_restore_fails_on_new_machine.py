@@ -52,7 +52,7 @@ def test_packaged_restore_fails_on_new_machine():
             check=True,
         )
         result = subprocess.run(
-            [shutil.copy(BINARY, root), "restore", "--config", config, root / "backup"],
+            [shutil.copy(BINARY, root), "restore", "--replace-site", "--config", config, root / "backup"],
             user=owner.st_uid,
             group=owner.st_gid,
             extra_groups=[],

@@ -26,7 +26,7 @@ IS_EDGE_STARTED = "--start-edge" in ARGUMENTS
 
 @pytest.mark.bug("W7")
 @pytest.mark.bug("W7", "--three-origins")
-@pytest.mark.bug("W7", "--start-edge", xfail=True, strict=False)
+@pytest.mark.bug("W7", "--start-edge")
 @pytest.mark.bug("W7", "--upgrade")
 def test_rehearsal_displaces_small_site():
     binary = get_release_binary("SPLITKEY_0_3") if "--upgrade" in ARGUMENTS else BINARY
@@ -60,7 +60,7 @@ def test_rehearsal_displaces_small_site():
         for spare in spares:
             shutil.rmtree(spare["data_directory"])
             delete_origin_entry(spare["config"], member)
-        run_checked(cluster, "restore", backup_directory, config=spares[0]["config"])
+        run_checked(cluster, "restore", "--rehearsal", backup_directory, config=spares[0]["config"])
         for spare in spares:
             cluster.start_node(spare)
         for spare in spares:
@@ -69,8 +69,10 @@ def test_rehearsal_displaces_small_site():
         if IS_EDGE_STARTED:
             cluster.kill_node(edge)
             cluster.start_node(edge)
-            cluster.wait_until_ready(edge)
         time.sleep(4)
+        if not IS_CONTROL:
+            status, _, body = fetch_when_available(cluster, "/package", timeout=0)
+            assert status != 200, f"during the partition, the edge serves {body}"
         set_partition("")
         time.sleep(15)
         outcomes = collections.Counter(fetch_when_available(cluster, "/package", timeout=0)[::2] for _ in range(60))

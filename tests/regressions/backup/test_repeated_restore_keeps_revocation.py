@@ -22,10 +22,10 @@ def test_repeated_restore_keeps_revocation():
         run_checked(cluster, "backup", backup_directory)
         erase_origins(cluster)
         options = [] if IS_CONTROL else ["--revoke", cluster.edges[0]["name"]]
-        run_checked(cluster, "restore", backup_directory, *options, config=origin["config"])
-        print(cluster.run_command("restore", backup_directory, config=origin["config"]).output)
+        run_checked(cluster, "restore", "--replace-site", backup_directory, *options, config=origin["config"])
+        print(cluster.run_command("restore", "--replace-site", backup_directory, config=origin["config"]).output)
         Path(origin["data_directory"], "catalog").rename(cluster.directory / "first-catalog")
-        print(run_checked(cluster, "restore", backup_directory, config=origin["config"]).output)
+        print(run_checked(cluster, "restore", "--replace-site", backup_directory, config=origin["config"]).output)
         start_origins(cluster)
         status, _, body = fetch_when_available(cluster, "/hello.txt", timeout=10)
         print(cluster.run_command("status").output)

@@ -43,7 +43,7 @@ def test_restore_blocks_administrative_commands():
                 cluster.kill_node(origin)
             for origin in cluster.origins:
                 cluster.erase_disk(origin)
-            run_checked("restore", cluster.directory / "backup", config=restored["config"])
+            run_checked("restore", "--replace-site", cluster.directory / "backup", config=restored["config"])
         cluster.restart_origins()
         cluster.publish_files({"file": b"content"})
 

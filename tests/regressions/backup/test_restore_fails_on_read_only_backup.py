@@ -43,6 +43,7 @@ def test_restore_fails_on_read_only_backup():
             backup_directory,
             cluster.program,
             "restore",
+            "--replace-site",
             "--config",
             origin["config"],
         )

@@ -25,7 +25,9 @@ def test_restore_hangs_on_full_disk():
         size = 64 * MIB if IS_CONTROL else 128 * KIB
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", origin["data_directory"]], check=True)
         try:
-            result = cluster.run_command("restore", cluster.directory / "backup", config=origin["config"], timeout=30)
+            result = cluster.run_command(
+                "restore", "--replace-site", cluster.directory / "backup", config=origin["config"], timeout=30
+            )
         except subprocess.TimeoutExpired:
             pytest.fail("`restore` still runs after 30 s")
         finally:

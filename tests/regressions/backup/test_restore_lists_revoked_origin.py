@@ -23,7 +23,9 @@ def test_restore_lists_revoked_origin():
         erase_origins(cluster)
         for member in members if IS_CONTROL else []:
             delete_origin_entry(member["config"], revoked)
-        result = cluster.run_command("restore", cluster.directory / "backup", config=members[0]["config"])
+        result = cluster.run_command(
+            "restore", "--replace-site", cluster.directory / "backup", config=members[0]["config"]
+        )
         if result.returncode:
             assert not IS_CONTROL and revoked["name"] in result.stderr, f"`restore` refused: {result.output}"
             return

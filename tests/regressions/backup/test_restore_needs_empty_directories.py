@@ -22,6 +22,6 @@ def test_restore_needs_empty_directories():
         if not IS_CONTROL:
             subprocess.run(["find", directory, "-type", "d", "-empty", "-delete"], check=True)
         subprocess.run(["mount", "--bind", "--read-only", directory, directory], check=True)
-        result = cluster.run_command("restore", directory, config=cluster.origins[0]["config"])
+        result = cluster.run_command("restore", "--replace-site", directory, config=cluster.origins[0]["config"])
         subprocess.run(["umount", directory], check=True)
         assert result.returncode == 0, f"`restore` exits with {result.returncode}: {result.stderr.strip()[-100:]}"

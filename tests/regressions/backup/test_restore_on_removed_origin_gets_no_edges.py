@@ -17,7 +17,7 @@ from regressions.support.commands import erase_origins, run_checked
 from regressions.support.http_client import fetch_when_available
 
 
-@pytest.mark.bug("H48", xfail=True, strict=False)
+@pytest.mark.bug("H48")
 def test_restore_on_removed_origin_gets_no_edges():
     with Cluster(origin_count=3) as cluster:
         *members, spare = cluster.origins
@@ -34,7 +34,7 @@ def test_restore_on_removed_origin_gets_no_edges():
             require_condition(entry in text, f"{spare['config']} does not list {member['name']}")
             text = text.replace(entry, "")
         Path(spare["config"]).write_text(text)
-        run_checked(cluster, "restore", directory, config=spare["config"])
+        run_checked(cluster, "restore", "--replace-site", directory, config=spare["config"])
         cluster.start_node(spare)
         cluster.wait_until_ready(spare)
         status, _, body = fetch_when_available(cluster, "/hello.txt", timeout=30)

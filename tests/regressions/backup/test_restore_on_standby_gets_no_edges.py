@@ -18,7 +18,7 @@ from regressions.support.commands import run_checked
 from regressions.support.http_client import fetch_when_available
 
 
-@pytest.mark.bug("H80", xfail=True)
+@pytest.mark.bug("H80")
 def test_restore_on_standby_gets_no_edges():
     with Cluster() as cluster:
         origin, edge, backup = cluster.origins[0], cluster.edges[0], cluster.directory / "backup"
@@ -36,7 +36,7 @@ def test_restore_on_standby_gets_no_edges():
 
         cluster.kill_node(origin)
         cluster.origins = [standby]
-        run_checked(cluster, "restore", backup, config=standby["config"])
+        run_checked(cluster, "restore", "--replace-site", backup, config=standby["config"])
         cluster.start_node(standby)
         cluster.wait_until_ready(standby)
         if IS_CONTROL:

@@ -37,7 +37,8 @@ def test_restore_reuses_generation_numbers():
         if not IS_CONTROL:
             shutil.rmtree(origin["data_directory"])
             require_condition(
-                cluster.run_command("restore", backup_directory, config=origin["config"]).returncode == 0,
+                cluster.run_command("restore", "--replace-site", backup_directory, config=origin["config"]).returncode
+                == 0,
                 "the restore failed",
             )
         cluster.start_node(origin)

@@ -35,7 +35,9 @@ def test_restore_stops_at_damaged_inode():
             run_logged(cluster, "backup", backup_directory, "--verify")
         cluster.kill_node(origin)
         cluster.erase_disk(origin)
-        result = run_logged(cluster, "restore", backup_directory, "--accept-data-loss", config=origin["config"])
+        result = run_logged(
+            cluster, "restore", "--replace-site", backup_directory, "--accept-data-loss", config=origin["config"]
+        )
         cluster.start_node(origin)
         is_served = result.returncode == 0 and cluster.fetch_until_answered("/4.deb", 20)[1] == files["/4.deb"]
     assert is_served, f"restore --accept-data-loss exited {result.returncode}; an intact file is served: {is_served}"

@@ -27,7 +27,7 @@ def test_revoked_administrator_recovers_restored_site():
             run_checked(cluster, "revoke", "former", "--force")
         run_checked(cluster, "backup", backup_directory)
         erase_origins(cluster)
-        run_checked(cluster, "restore", backup_directory, *options, config=restored_origin["config"])
+        run_checked(cluster, "restore", "--replace-site", backup_directory, *options, config=restored_origin["config"])
         if IS_CONTROL:
             start_origins(cluster)
             for origin in cluster.origins:

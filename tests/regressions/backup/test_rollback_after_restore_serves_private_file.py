@@ -22,7 +22,7 @@ def test_rollback_after_restore_serves_private_file():
         run_checked(cluster, "backup", backup_directory)
         erase_origins(cluster)
         upgrade_edges(cluster, BINARY)
-        run_checked(cluster, "restore", backup_directory, config=cluster.origins[0]["config"])
+        run_checked(cluster, "restore", "--replace-site", backup_directory, config=cluster.origins[0]["config"])
         running_origins = cluster.origins[: 3 if IS_CONTROL else 2]
         for origin in running_origins:
             cluster.start_node(origin)

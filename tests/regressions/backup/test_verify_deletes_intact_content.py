@@ -59,5 +59,5 @@ def test_verify_deletes_intact_content():
         )
         log_line(result.returncode, result.stdout, result.stderr)
         erase_origins(cluster)
-        result = cluster.run_command("restore", directory, config=cluster.origins[0]["config"])
+        result = cluster.run_command("restore", "--replace-site", directory, config=cluster.origins[0]["config"])
     assert result.returncode == 0, f"`restore` exited with {result.returncode}: {result.output.splitlines()[0]}"

@@ -48,7 +48,7 @@ def test_partitioned_edge_drops_members():
         shutil.rmtree(spare["data_directory"])
         for member in members:
             delete_origin_entry(spare["config"], member)
-        run_checked(cluster, "restore", backup_directory, config=spare["config"])
+        run_checked(cluster, "restore", "--rehearsal", backup_directory, config=spare["config"])
         cluster.start_node(spare)
         cluster.wait_until_ready(spare)
         time.sleep(4)

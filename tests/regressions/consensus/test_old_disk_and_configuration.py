@@ -21,7 +21,7 @@ from regressions.support.consensus import ConsensusCluster
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("L9", "--alone", xfail=True, strict=False)
+@pytest.mark.bug("L9", "--alone")
 def test_old_disk_and_configuration():
     with ConsensusCluster(3, 1) as cluster:
         first, *added = cluster.origins

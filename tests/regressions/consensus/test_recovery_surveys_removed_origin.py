@@ -32,7 +32,7 @@ def test_recovery_surveys_removed_origin():
         cluster.publish_files({"file": b"old"})
         run_checked(cluster, "backup", cluster.directory / "backup")
         if not IS_CONTROL:
-            run_checked(cluster, "restore", cluster.directory / "backup", config=removed["config"])
+            run_checked(cluster, "restore", "--rehearsal", cluster.directory / "backup", config=removed["config"])
             cluster.start_node(removed)
             cluster.wait_until_ready(removed)
         cluster.publish_files({"file": b"new"})

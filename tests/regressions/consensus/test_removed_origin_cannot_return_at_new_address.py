@@ -14,7 +14,7 @@ from regressions.support.cluster import Cluster
 from regressions.support.commands import run_checked
 
 
-@pytest.mark.bug("H128", xfail=True)
+@pytest.mark.bug("H128")
 def test_removed_origin_cannot_return_at_new_address():
     with Cluster(origin_count=3) as cluster:
         origin = cluster.origins[2]

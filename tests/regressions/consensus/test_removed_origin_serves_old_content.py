@@ -32,7 +32,7 @@ def test_removed_origin_serves_old_content():
         )
         cluster.publish_files({"package": b"old"})
         run_checked(cluster, "backup", backup_directory)
-        shutil.copy(cluster.admin_config, spare_admin_config)
+        spare_admin_config.write_text("rehearsal = true\n" + Path(cluster.admin_config).read_text())
         run_checked(cluster, "origins remove", spare["name"])
         cluster.kill_node(spare)
         delete_origin_entry(cluster.admin_config, spare)
@@ -48,7 +48,7 @@ def test_removed_origin_serves_old_content():
         for member in members:
             delete_origin_entry(spare["config"], member)
             delete_origin_entry(spare_admin_config, member)
-        run_checked(cluster, "restore", backup_directory, config=spare["config"])
+        run_checked(cluster, "restore", "--rehearsal", backup_directory, config=spare["config"])
         cluster.start_node(spare)
         cluster.wait_until_ready(spare)
         for member in members if "--revoke" in ARGUMENTS else ():

@@ -27,7 +27,7 @@ def test_restored_file_is_never_cached():
         time.sleep(7)
         cluster.kill_node(origin)
         cluster.erase_disk(origin)
-        run_checked(cluster, "restore", cluster.directory / "backup", config=origin["config"])
+        run_checked(cluster, "restore", "--replace-site", cluster.directory / "backup", config=origin["config"])
         cluster.restart_origins()
         time.sleep(15)
         for _ in range(20):

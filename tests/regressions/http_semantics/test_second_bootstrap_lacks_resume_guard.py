@@ -50,7 +50,12 @@ def test_second_bootstrap_lacks_resume_guard():
                 shutil.copy(site_directory / node["name"] / name, Path(node["config"]).parent)
             cluster.start_node(node)
         log_line(
-            run_checked(cluster, "bootstrap", config=None if IS_CONTROL else site_directory / "alice/admin.toml").output
+            run_checked(
+                cluster,
+                "bootstrap",
+                "--replace-site",
+                config=None if IS_CONTROL else site_directory / "alice/admin.toml",
+            ).output
         )
         versions, output_path = [create_content(version, MIB) for version in range(2)], cluster.directory / "image"
         cluster.publish_files({"image": versions[0]})
@@ -58,7 +63,7 @@ def test_second_bootstrap_lacks_resume_guard():
 
         erase_origins(cluster)
         cluster.start_node(origin)
-        log_line(run_checked(cluster, "bootstrap").output)
+        log_line(run_checked(cluster, "bootstrap", "--replace-site").output)
         cluster.publish_files({"image": versions[1]})
         require_condition(fetch_when_available(cluster, "/image")[2] == versions[1], "the second version is not served")
         curl = subprocess.run(

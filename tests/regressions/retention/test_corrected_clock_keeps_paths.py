@@ -34,7 +34,7 @@ def test_corrected_clock_keeps_paths():
         cluster.stop_node(origin)
         cluster.start_node(origin)
         time.sleep(2)
-        log_line(cluster.run_command("bootstrap", "--first").output)
+        log_line(cluster.run_command("bootstrap", "--first", "--replace-site").output)
         cluster.wait_until_ready(origin)
         cluster.publish_files({"kept": b"1", "omitted": b"2"}, "--prefix", "/a")
         cluster.publish_files({"kept": b"1"}, "--prefix", "/a", "--delete-after", "3s")

@@ -80,13 +80,15 @@ def test_history_loss_uses_one_wrong_clock():
                 cluster.erase_disk(origin)
         if COMMAND == "restore":
             cluster.environment = wrong_environment
-            run_checked(cluster, "restore", cluster.directory / "backup", config=first_origin["config"])
+            run_checked(
+                cluster, "restore", "--replace-site", cluster.directory / "backup", config=first_origin["config"]
+            )
         start_origins()
         if COMMAND == "recover":
             get_date(b"earlier")
             run_checked(cluster, "recover", "--accept-data-loss", config=cluster.create_admin_config([first_origin]))
         elif COMMAND == "bootstrap":
-            run_checked(cluster, "bootstrap")
+            run_checked(cluster, "bootstrap", "--replace-site")
             run_checked(cluster, "publish", cluster.directory / "earlier")
         date = get_date(b"earlier")
     lead = round(date - time.time() - right_offset)

@@ -37,7 +37,7 @@ def test_local_user_lock_blocks_origin():
             if directory.is_relative_to(cluster.directory):
                 directory.chmod(0o755)
         os.umask(0o027 if IS_CONTROL else 0o022)
-        run_checked(cluster, "restore", cluster.directory / "backup", config=origin["config"])
+        run_checked(cluster, "restore", "--replace-site", cluster.directory / "backup", config=origin["config"])
         os.umask(0o027)
         cluster.restart_origins()
 

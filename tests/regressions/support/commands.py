@@ -107,7 +107,9 @@ def erase_origins(cluster):
 def restore_site(cluster, backup_directory, *arguments):
     """Steps 1 to 3 of "Restore" in docs/backup.md."""
     erase_origins(cluster)
-    result = run_checked(cluster, "restore", backup_directory, *arguments, config=cluster.origins[0]["config"])
+    result = run_checked(
+        cluster, "restore", "--replace-site", backup_directory, *arguments, config=cluster.origins[0]["config"]
+    )
     start_origins(cluster)
     return result
 

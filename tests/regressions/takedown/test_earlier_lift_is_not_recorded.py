@@ -42,7 +42,9 @@ def test_earlier_lift_is_not_recorded():
             results["backup"] = cluster.run_command("backup", cluster.directory / "backup")
         erase_origins(cluster)
         config = cluster.origins[0]["config"]
-        results["restore"] = cluster.run_command("restore", cluster.directory / "backup", config=config)
+        results["restore"] = cluster.run_command(
+            "restore", "--replace-site", cluster.directory / "backup", config=config
+        )
         for command, result in results.items():
             log_line(command, result.output.splitlines()[-1])
     exit_codes = {command: result.returncode for command, result in results.items()}

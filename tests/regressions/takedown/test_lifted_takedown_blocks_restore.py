@@ -27,7 +27,9 @@ def test_lifted_takedown_blocks_restore():
         results = [cluster.run_command("backup", cluster.directory / "backup")]
         erase_origins(cluster)
         results.append(
-            cluster.run_command("restore", cluster.directory / "backup", config=cluster.origins[0]["config"])
+            cluster.run_command(
+                "restore", "--replace-site", cluster.directory / "backup", config=cluster.origins[0]["config"]
+            )
         )
         for result in results:
             log_line(result.output)

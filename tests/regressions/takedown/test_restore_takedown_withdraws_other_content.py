@@ -30,7 +30,7 @@ def test_restore_takedown_withdraws_other_content():
         run_checked(cluster, "takedown", "/latest.iso", *(["--generation", generation] if uses_generation else []))
         erase_origins(cluster)
         result = cluster.run_command(
-            "restore", directory, "--takedown", "/latest.iso", config=cluster.origins[0]["config"]
+            "restore", "--replace-site", directory, "--takedown", "/latest.iso", config=cluster.origins[0]["config"]
         )
         log_line(result.output)
         if result.returncode:

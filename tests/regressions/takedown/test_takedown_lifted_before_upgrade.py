@@ -48,7 +48,9 @@ def test_takedown_lifted_before_upgrade():
         if "--backup" in ARGUMENTS:
             results["backup"] = cluster.run_command("backup", cluster.directory / "backup")
             erase_origins(cluster)
-            results["restore"] = cluster.run_command("restore", cluster.directory / "backup", config=config)
+            results["restore"] = cluster.run_command(
+                "restore", "--replace-site", cluster.directory / "backup", config=config
+            )
         else:
             cluster.kill_node(cluster.origins[4])
             time.sleep(3)

@@ -13,6 +13,7 @@ use splitkey_admin_api::credentials::{ProbeQuorum, RenewCertificate};
 use splitkey_harness::{Cluster, ClusterOptions, Direction, Node, Proxy, RunCommand, TIMEOUT};
 use splitkey_link::{
     CredentialFiles, Credentials, Endpoint, Role,
+    cluster_follower::messages::{PollCluster, PollMembers},
     digest::RenewLeases,
     fill::{
         SEGMENT_ROUTE,
@@ -20,7 +21,6 @@ use splitkey_link::{
         takedown::{PollTakedownChanges, PollTakedowns},
     },
     fleet::{AnnounceVersion, SendHeartbeat},
-    origin_membership::PollOrigins,
     revocation::PollRevocations,
     rpc::{self, Limits, Route, Rpc},
 };
@@ -80,7 +80,8 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         PollTakedowns::ROUTE,
         PollTakedownChanges::ROUTE,
         PollRevocations::ROUTE,
-        PollOrigins::ROUTE,
+        PollCluster::ROUTE,
+        PollMembers::ROUTE,
         MeasureDistance::ROUTE,
         SEGMENT_ROUTE,
     ];

@@ -381,7 +381,7 @@ fn backup_of_the_third_release_restores_whole() -> Result<()> {
     }
     let blob = splitkey_store::BlobRef::from_content(b"newer");
     Command::new(&cluster.binary)
-        .args(["restore", "--config"])
+        .args(["restore", "--replace-site", "--config"])
         .args([
             &cluster.origins[0].config,
             &cluster.state_directory.join("backup"),

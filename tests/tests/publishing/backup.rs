@@ -40,7 +40,9 @@ fn run_backup(cluster: &Cluster, directory: &Path, options: &str) -> Result<Stri
 fn run_restore(cluster: &Cluster, directory: &Path, options: &str) -> Result<String> {
     let origin = cluster.origins.last().context("no origin")?;
     let mut command = Command::new(&cluster.binary);
-    command.args(["restore", "--config"]).arg(&origin.config);
+    command
+        .args(["restore", "--replace-site", "--config"])
+        .arg(&origin.config);
     (command.arg(directory).args(options.split_whitespace())).run_checked()
 }
 

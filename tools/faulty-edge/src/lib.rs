@@ -62,7 +62,7 @@ impl FaultyEdge {
         let client_listener = runtime.block_on(TcpListener::bind(config.https_address))?;
         let _guard = runtime.enter();
         let credentials = Credentials::load(&config.credentials)?;
-        let control = Control::new(config.origins.clone(), &config.data_directory);
+        let control = Control::new(config, &credentials);
         // Without peers it fills from the origins, and so cannot form a request loop.
         let (_, no_peers) = watch::channel(Arc::default());
         let name = credentials.identity().name;

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow};
 use futures::future::{select_ok, try_join_all};
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
-    Endpoint, PeerIdentity, Role,
+    ClusterIdentity, Endpoint, PeerIdentity, Role,
     rpc::{Client, Limits, RequestId, Route, Routes, Rpc},
 };
 use tokio::time::Instant;
@@ -70,6 +70,8 @@ declare_rpcs! {
     "node-id": GetNodeId(()) -> NodeId;
     "recover-incarnation": RecoverIncarnation((NodeId, RecoveryOverride)) -> Recovered;
     "cancel": CancelRequest((RequestId, String)) -> ();
+    // Release 0.4.0 lacks this.
+    "replace-site": ReplaceSite(u64) -> ClusterIdentity;
 }
 
 /// One origin's survey of the cluster. It needs no quorum.
@@ -246,6 +248,10 @@ impl Catalog {
                 node.check_author(&context.author).await?;
                 node.bootstrap(&origins, SiteHistory::Lost).await
             }),
+            self.create_route(ReplaceSite, |node, context, after_epoch| async move {
+                node.check_author(&context.author).await?;
+                node.replace_site(after_epoch).await
+            }),
             self.create_route(GetNodeId, |node, _, ()| async move {
                 Ok(node.get_report()?.node_id)
             }),
@@ -305,6 +311,16 @@ impl Catalog {
     {
         let catalog = self.clone();
         Routes::default().add_rpc_with_id(rpc, move |author, id, request| async move {
+            // `restart` uses the origin's own credential, and states no cluster.
+            if author.role != Role::Origin {
+                let state = catalog.subscribe().borrow().clone();
+                if let Err(mismatch) = author
+                    .expected_cluster
+                    .check_identity(state.get_cluster_identity())
+                {
+                    return Ok(Err(anyhow::Error::from(mismatch).into()));
+                }
+            }
             let task = catalog.runtime.spawn(handle(
                 catalog.node.clone(),
                 RequestContext { author, id },
@@ -517,7 +533,8 @@ pub async fn declare_stopped(
     .await
 }
 
-/// Returns the one of `origins` with the highest log index, among those that are not lost and answer.
+/// Returns the one of `origins` with the highest log index, among those that answer and hold the log
+/// of the cluster that has lost origins. The indexes of different logs do not compare.
 async fn find_longest_log<'a>(
     client: &Client,
     origins: &'a [Endpoint],
@@ -527,9 +544,14 @@ async fn find_longest_log<'a>(
     let requests = Vec::from_iter(survivors.map(|origin| async move {
         let call = call_origin(client, origin, GetStatus, &());
         let status = run_with_timeout(CONNECT_TIMEOUT, call).await.ok()?;
-        let own = (status.origins.iter())
-            .find(|entry| entry.name == origin.name && entry.role != OriginRole::Nonmember)?;
-        Some((own.last_log_index?, origin))
+        let find_entry = |name: &String| status.origins.iter().find(|entry| entry.name == *name);
+        let own = find_entry(&origin.name)
+            .filter(|own| !matches!(own.role, OriginRole::Nonmember | OriginRole::Diverged))?;
+        let knows_lost_origins = options
+            .lost_origins
+            .iter()
+            .all(|name| find_entry(name).is_some());
+        knows_lost_origins.then_some((own.last_log_index?, origin))
     }));
     let replies = futures::future::join_all(requests)
         .await
@@ -545,8 +567,9 @@ pub async fn recover(
     options: &RecoveryOverride,
 ) -> anyhow::Result<Recovered> {
     let mut origin = choose_origin(client, origins).await?;
-    if options.accept_data_loss && !options.lost_origins.is_empty() {
-        // An origin with a shorter log may not know of a survivor that was added later.
+    if !options.lost_origins.is_empty() {
+        // An origin with a leader may belong to another cluster, and one with a shorter log may not
+        // know of a survivor that was added later.
         origin = find_longest_log(client, origins, options)
             .await
             .unwrap_or(origin);
@@ -555,6 +578,16 @@ pub async fn recover(
     let id = call_origin(client, origin, CreateRequestId, &()).await.ok();
     let request = (node_id, options.clone());
     call_origin_with_id(client, origin, RecoverIncarnation, id, &request).await
+}
+
+/// Makes edges and DNS servers follow the cluster of `origins` instead of any whose replacement epoch
+/// is earlier than now, or is at most `after_epoch`.
+pub async fn replace_site(
+    client: &Client,
+    origins: &[Endpoint],
+    after_epoch: u64,
+) -> anyhow::Result<ClusterIdentity> {
+    call_any_origin(client, origins, ReplaceSite, &after_epoch).await
 }
 
 /// Needs no quorum, so the groups may be out of date.

@@ -7,7 +7,10 @@ use futures::{
     future::{BoxFuture, select},
 };
 use parking_lot::Mutex;
-use splitkey_link::{Credentials, Endpoint, PeerIdentity, ServerStream, rpc::RequestId};
+use splitkey_link::{
+    ClusterMismatch, Credentials, Endpoint, ExpectedCluster, PeerIdentity, ServerStream,
+    cluster_follower::messages::ClusterReport, rpc::RequestId,
+};
 use tokio::sync::watch;
 use tokio_util::{
     sync::{CancellationToken, DropGuard},
@@ -46,6 +49,12 @@ impl FreshState {
     /// Whether this is the state that `version` names. It can err only toward `false`.
     pub fn is_unchanged_since(&self, version: &StateVersion) -> bool {
         self.0.is_unchanged_since(version.0)
+    }
+
+    /// Fails unless this is the cluster that a peer expects, or one that replaces it.
+    #[inline]
+    pub fn check_cluster(&self, expected: &ExpectedCluster) -> Result<(), ClusterMismatch> {
+        self.0.check_cluster(expected)
     }
 
     pub fn get_log_history(&self) -> &LogHistory {
@@ -156,6 +165,20 @@ impl Catalog {
         &self,
     ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<> {
         self.convert_barrier(self.node.barrier.start())
+    }
+
+    /// Returns the cluster's identity and members after a read barrier, once their version differs
+    /// from `known_version` or the poll's time has ended. The state is the one that they come from.
+    pub async fn wait_for_cluster_report(
+        &self,
+        expected: &ExpectedCluster,
+        known_version: Option<u64>,
+    ) -> Result<(ClusterReport, FreshState), Unavailable> {
+        let (report, applied) = self
+            .node
+            .wait_for_cluster_report(expected, known_version)
+            .await?;
+        Ok((report, FreshState(applied)))
     }
 
     /// The read barrier of a replica that has stopped: returns its last state if `confirm` does. That must

@@ -31,8 +31,10 @@ pub enum Request {
     GetTime,
     /// Returns whether the origin knows this revocation key as revoked.
     CheckRevocation(String),
-    /// Returns whether the origin has seen another cluster's quorum since its log last changed.
+    /// Only release 0.4.0 sends it. The reply is `false`.
     HasSeenOtherCluster,
+    /// Returns the identity on the origin's disk. Release 0.4.0 closes the connection at this request.
+    GetClusterIdentity,
 }
 
 /// Keeps the index of a variant that no supported release sends.

@@ -29,6 +29,7 @@ mod node;
 // The protocols that a replica runs.
 mod blob_check;
 mod election_timeout;
+mod identity;
 mod leader;
 mod membership;
 mod outdated_origins;
@@ -58,7 +59,7 @@ pub use self::{
     errors::{ProposeError, Unavailable},
     handle::{BarrierHandle, BarrierSchedule},
     restart_check::fetch_awaited_origins,
-    restore::restore_catalog,
+    restore::{RestorePurpose, restore_catalog},
     types::LogHistory,
     view::{ClusterView, OriginMember},
 };

@@ -7,27 +7,50 @@ use std::{
 };
 
 use openraft::storage::RaftStateMachine;
-use splitkey_link::Endpoint;
+use splitkey_link::{ClusterId, ClusterIdentity, Endpoint};
 
 use super::{
+    identity::create_identity_command,
     position::SharedPosition,
     storage::{Applied, DiskCondition, Progress, Storage},
     types::{
         LeaderId, LogId, Member, Membership, StoredMembership, TERMS_PER_EPOCH, generate_node_id,
     },
 };
-use crate::state::{CatalogState, Command, GroupLayout, ReadGroupCommand};
+use crate::state::{CatalogState, Command, FormatVersion, GroupLayout, ReadGroupCommand};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestorePurpose {
+    /// The cluster keeps the backup's ID, and gets a new epoch at its first start.
+    ReplaceSite,
+    /// The cluster gets a new ID, and never serves an edge.
+    Rehearse,
+}
 
 /// Starts a new log in the empty `directory`, with `state` as its snapshot. All `origins` are
 /// members, but `voter` alone has the blobs, so the others get their votes as they catch up. `time`
-/// is a Unix time after the end of the lost cluster.
+/// is a Unix time after the end of the lost cluster. Returns the cluster's ID.
 pub async fn restore_catalog(
     directory: &Path,
     mut state: CatalogState,
     origins: &[Endpoint],
     voter: &str,
     time: u64,
-) -> anyhow::Result<()> {
+    purpose: RestorePurpose,
+) -> anyhow::Result<ClusterId> {
+    let leader_id = LeaderId {
+        term: TERMS_PER_EPOCH,
+        node_id: generate_node_id(),
+    };
+    let new_identity = ClusterIdentity {
+        is_rehearsal: purpose == RestorePurpose::Rehearse,
+        ..ClusterIdentity::new(ClusterId(leader_id.node_id))
+    };
+    state.apply(Command::RaiseFormat(FormatVersion::LATEST))?;
+    let identity = (state.take_cluster_identity())
+        .filter(|saved| !saved.is_rehearsal && !new_identity.is_rehearsal)
+        .unwrap_or(new_identity);
+    state.apply(create_identity_command(identity))?;
     state.apply(Command::RecordHistoryLoss { time })?;
     state.apply(ReadGroupCommand::SetLayout(GroupLayout::default()).into())?;
 
@@ -43,10 +66,6 @@ pub async fn restore_catalog(
         (node_id, member)
     });
     let membership = Membership::new(vec![voters], BTreeMap::from_iter(members))?;
-    let leader_id = LeaderId {
-        term: TERMS_PER_EPOCH,
-        node_id: generate_node_id(),
-    };
     let log_id = LogId::new(leader_id, 0);
     let mut progress = Progress {
         log_id: Some(log_id),
@@ -75,5 +94,5 @@ pub async fn restore_catalog(
         error = storage.wait_for_write_error() => return Err(error),
     }
     storage.close();
-    Ok(())
+    Ok(identity.id)
 }

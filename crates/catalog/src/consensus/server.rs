@@ -81,8 +81,9 @@ impl Node {
                 Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
                 Request::GetTime => send_reply(output, read_unix_time()).await?,
-                Request::HasSeenOtherCluster => {
-                    send_reply(output, Ok(self.storage.has_seen_other_cluster())).await?
+                Request::HasSeenOtherCluster => send_reply(output, Ok(false)).await?,
+                Request::GetClusterIdentity => {
+                    send_reply(output, Ok(self.find_stored_identity())).await?
                 }
                 Request::CheckRevocation(key) => {
                     let revoked_keys = self.transport.credentials.subscribe_revocations();

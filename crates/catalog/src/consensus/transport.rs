@@ -184,6 +184,21 @@ impl Transport {
         while self.open_connection(endpoint).await.is_err() {
             tokio::time::sleep(ADDRESS_RETRY_INTERVAL).await;
         }
+        self.record_move(endpoint);
+    }
+
+    /// Switches to the address under which an origin is being added if it answers only there. The file
+    /// may still have that of an earlier origin of this name.
+    pub async fn adopt_added_address(&self, added: &Endpoint) {
+        if self.resolve_endpoint(added) != *added
+            && self.connect(added).await.is_err()
+            && self.open_connection(added).await.is_ok()
+        {
+            self.record_move(added);
+        }
+    }
+
+    fn record_move(&self, endpoint: &Endpoint) {
         tracing::info!(origin = %endpoint, "the origin has a new address");
         self.moved_endpoints
             .lock()

@@ -176,8 +176,19 @@ impl LogHistory {
         }
     }
 
+    /// It is the origin that ran the bootstrap or the restore, under a random node ID.
+    pub fn get_first_leader(&self) -> Option<&LeaderId> {
+        self.0.keys().next()
+    }
+
     pub fn has_same_bootstrap(&self, other: &Self) -> bool {
-        self.0.keys().next() == other.0.keys().next()
+        self.get_first_leader() == other.get_first_leader()
+    }
+
+    /// Returns the random node ID that began the epoch of `log_id` in this log.
+    pub fn get_recovery_id(&self, log_id: LogId) -> Option<NodeId> {
+        let first_leader = self.iter_leaders(get_epoch(&log_id.leader_id)).next();
+        first_leader.map(|leader_id| leader_id.node_id)
     }
 
     fn iter_leaders(&self, epoch: u64) -> impl DoubleEndedIterator<Item = &LeaderId> {

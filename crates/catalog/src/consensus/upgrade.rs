@@ -67,8 +67,8 @@ impl Node {
         Ok(())
     }
 
-    /// Raises the catalog to the newest format that every member supports. Fails unless that is
-    /// [`FormatVersion::LATEST`].
+    /// Raises the catalog to the newest format that every member supports, and gives the cluster an
+    /// identity. Fails unless that format is [`FormatVersion::LATEST`].
     async fn raise_format(&self) -> anyhow::Result<()> {
         let mut result = Ok(());
         for version in FormatVersion::iter_known().rev() {
@@ -77,7 +77,12 @@ impl Node {
                 error => result = result.and(error),
             }
         }
-        result
+        result?;
+        let applied = self.storage.state.get_applied();
+        if applied.catalog.get_cluster_identity().is_none() {
+            self.update_identity(Ok).await?;
+        }
+        Ok(())
     }
 
     /// As the leader, raises the format as soon as possible, so that an origin that fails later

@@ -143,6 +143,9 @@ impl Connection {
         state: Option<&Arc<FreshState>>,
         context: &mut Context,
     ) -> Transition {
+        // The state of a cluster that the edge does not follow proves nothing about the site.
+        let expected_cluster = &context.peer.identity.expected_cluster;
+        let state = state.filter(|state| state.check_cluster(expected_cluster).is_ok());
         match &mut self.state {
             State::Handshaking(_) => Ok(()),
             State::Established(established) => established.complete_barrier(end, state, context),

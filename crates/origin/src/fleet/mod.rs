@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use splitkey_admin_api::credentials::{AssignPlacement, GetAssignedPlacement};
 use splitkey_catalog::{
-    Catalog, ClusterView, Command,
+    Catalog, Command,
     state::{CatalogState, ExtensionCommand, FormatVersion},
 };
 use splitkey_link::{
@@ -20,7 +20,6 @@ use splitkey_link::{
     fleet::{
         Cursor, EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat,
     },
-    origin_membership::{MemberReport, PollOrigins},
     revocation::{PollRevocations, RevocationList},
     rpc::{self, Rejection, Routes},
     validate_name,
@@ -30,6 +29,7 @@ use tokio::sync::watch;
 use self::registry::Registry;
 use crate::{
     admission::Admission,
+    cluster_guard::check_peer_cluster,
     operations::{propose_extension, propose_in_order, reject_as_invalid, reject_as_unavailable},
 };
 
@@ -81,21 +81,15 @@ impl Fleet {
         let (heartbeat_fleet, placement_fleet, fleet) = (self.clone(), self.clone(), self.clone());
         let (state, poll_admission) = (self.state.clone(), admission.clone());
         let catalog = self.catalog.clone();
-        let (member_catalog, member_admission) = (self.catalog.clone(), admission.clone());
         Routes::default()
-            .add_rpc(PollOrigins, async move |peer, known_version| {
-                let reply = wait_for_members(&member_catalog, known_version).await?;
-                if peer.role == Role::Edge {
-                    admit_reply(&member_admission, &peer, rpc::estimate_wire_length(&reply)).await;
-                }
-                Ok(reply)
-            })
             .add_rpc(PollRevocations, async move |peer, known_version| {
-                let change = wait_for_revocations(state, known_version);
+                let change = wait_for_revocations(state.clone(), known_version);
                 let reply = tokio::time::timeout(PollRevocations::MAX_WAIT, change)
                     .await
                     .ok()
                     .flatten();
+                // The log may have been applied during the wait.
+                check_peer_cluster(&state.borrow(), &peer)?;
                 if peer.role == Role::Edge {
                     admit_reply(&poll_admission, &peer, rpc::estimate_wire_length(&reply)).await;
                 }
@@ -188,44 +182,9 @@ async fn handle_heartbeat(
     Ok(reply)
 }
 
-async fn admit_reply(admission: &Admission, edge: &PeerIdentity, length: usize) {
+pub(crate) async fn admit_reply(admission: &Admission, edge: &PeerIdentity, length: usize) {
     let is_charged = length > MAX_UNCHARGED_REPLY_LENGTH;
     admission.admit_reply(&edge.name, length, is_charged).await;
-}
-
-/// Returns the members and the history once their version differs from `known_version`, or the wait ends.
-async fn wait_for_members(
-    catalog: &Catalog,
-    known_version: Option<u64>,
-) -> Result<(u64, MemberReport), Rejection> {
-    let create_report = |view: &ClusterView, state: &CatalogState| {
-        let members = Vec::from_iter(view.members.iter().map(|member| member.endpoint.clone()));
-        let history = (state.get_first_nonce()).map(|nonce| (nonce, state.get_history_loss_date()));
-        (
-            BuildHasherDefault::<DefaultHasher>::new().hash_one((&members, history)),
-            MemberReport { members, history },
-        )
-    };
-    let (mut views, mut states) = (catalog.subscribe_cluster(), catalog.subscribe());
-    let change = async {
-        loop {
-            let state = states.borrow_and_update().clone();
-            if Some(create_report(&views.borrow_and_update(), &state).0) != known_version {
-                return;
-            }
-            drop(state);
-            let result = tokio::select! {
-                result = views.changed() => result,
-                result = states.changed() => result,
-            };
-            if result.is_err() {
-                return;
-            }
-        }
-    };
-    let _ = tokio::time::timeout(PollOrigins::MAX_WAIT, change).await;
-    let state = (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
-    Ok(create_report(&views.borrow(), &state))
 }
 
 /// Returns the revocations once their version differs from `known_version`.

@@ -23,7 +23,7 @@ pub(crate) use self::{
     page::create_page_router,
     renewal::create_renewal_routes,
     report::Reporter,
-    revocation::{Revocations, require_revocation_list},
+    revocation::{Revocations, check_revocation, require_revocation_list},
 };
 
 pub(crate) fn create_routes(catalog: Catalog, replicator: Replicator) -> Routes {

@@ -31,6 +31,7 @@ use tokio::time::{sleep, timeout};
 use super::{Archive, window::AVERAGING_PERIOD};
 use crate::{
     admission::{Admission, Refusal},
+    cluster_guard::{create_cluster_routes, require_expected_cluster},
     evidence::{Evidence, EvidenceMetrics},
     fleet::Fleet,
     metrics::METRICS,
@@ -63,7 +64,8 @@ impl Reporter {
         let replicator = reporter.replicator.clone();
         let steering_routes =
             super::steering::create_routes(&reporter.catalog, reporter.admission.clone());
-        Ok((reporter.evidence.create_routes())
+        let (catalog, admission) = (reporter.catalog.clone(), reporter.admission.clone());
+        let routes = (reporter.evidence.create_routes())
             .merge(steering_routes)
             .add_rpc(GetReport, async move |_, ()| {
                 Ok(reporter.create_report().await)
@@ -82,7 +84,9 @@ impl Reporter {
             })
             .add_rpc(GetRateHistory, async move |_, ()| {
                 Ok(archive.history.lock().clone())
-            }))
+            });
+        Ok(require_expected_cluster(routes, &catalog)
+            .merge(create_cluster_routes(catalog, admission)))
     }
 
     fn start_sampling(self: Arc<Self>) -> prometheus::Result<()> {

@@ -24,6 +24,7 @@ use splitkey_link::{
 use tokio::{sync::watch, task::JoinHandle};
 
 use super::{Rejection, propose_in_order, reject_as_unavailable};
+use crate::cluster_guard::check_peer_cluster;
 
 const LIST_FILE: &str = "revoked";
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -200,7 +201,7 @@ async fn revoke_credential(
 
 /// Makes `routes` refuse peers with one of `roles` until a read barrier has succeeded, because a
 /// restarted origin's list may be old. A later loss of the quorum refuses nothing, so that responses
-/// can finish.
+/// can finish. Peers of any role are refused if they expect another cluster.
 pub fn require_revocation_list(
     routes: Routes,
     roles: &'static [Role],
@@ -218,15 +219,19 @@ async fn authorize_peer(
     roles: &[Role],
     peer: PeerIdentity,
 ) -> Result<(), Rejection> {
-    if !roles.contains(&peer.role) {
-        return Ok(());
-    }
-    if !has_caught_up.load(Ordering::Acquire) {
+    if roles.contains(&peer.role) && !has_caught_up.load(Ordering::Acquire) {
         (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
         has_caught_up.store(true, Ordering::Release);
     }
-    // The listener's check may have preceded the barrier.
-    if (catalog.subscribe().borrow()).is_revoked(&peer.format_revocation_key()) {
+    let states = catalog.subscribe();
+    let state = states.borrow();
+    check_peer_cluster(&state, &peer)?;
+    check_revocation(&state, &peer)
+}
+
+/// Repeats the listener's check, which may have preceded a read barrier.
+pub fn check_revocation(state: &CatalogState, peer: &PeerIdentity) -> Result<(), Rejection> {
+    if state.is_revoked(&peer.format_revocation_key()) {
         let message = format!("{} {} is revoked", peer.role, peer.name);
         return Err((StatusCode::FORBIDDEN, message));
     }

@@ -37,6 +37,7 @@ pub use crate::connection::Sha256Cache;
 use crate::{
     access_log::AccessLog,
     admission::{Admission, MAX_LINKS_PER_EDGE},
+    cluster_guard::check_peer_cluster,
     evidence::Evidence,
     successor::Successor,
 };
@@ -70,6 +71,7 @@ struct Workers {
     mailboxes: Vec<(mpsc::Sender<Command>, Waker)>,
     admission: Admission,
     access_log: AccessLog,
+    catalog: Catalog,
 }
 
 /// Starts `worker_count` threads. Must be called on a tokio runtime.
@@ -102,12 +104,19 @@ pub(crate) fn start(
         mailboxes,
         admission: dependencies.admission,
         access_log: dependencies.access_log,
+        catalog,
     })))
 }
 
 impl Relay {
-    /// Hands an edge's authenticated link to a worker, or closes it if the edge has too many.
+    /// Hands an edge's authenticated link to a worker, or closes it if the edge has too many or
+    /// expects another cluster.
     pub fn accept_link(&self, identity: PeerIdentity, stream: ServerStream) {
+        if let Err((_, cause)) = check_peer_cluster(&self.0.catalog.subscribe().borrow(), &identity)
+        {
+            tracing::debug!(edge = &*identity.name, "link refused: {cause}");
+            return;
+        }
         let share = self.0.admission.get_edge_share(&identity.name);
         let Some((permit, link_number)) = share.admit_link() else {
             let edge = &*identity.name;

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use splitkey_catalog::admin::SiteHistory;
+use splitkey_catalog::admin::{SiteHistory, replace_site};
 
 use crate::{
     admin::{Admin, AdminArguments},
@@ -17,6 +17,9 @@ pub struct Arguments {
     /// No earlier cluster has served this site, so files keep their dates and can be resumed
     #[arg(long)]
     first: bool,
+    /// Make edges and DNS servers leave the earlier cluster for this one
+    #[arg(long)]
+    replace_site: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -32,9 +35,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         (true, SiteHistory::Lost) => print_outcome!(
             "Created the cluster. An earlier one may have served this site, so files get new dates \
              and the resume guard covers every path.\nIf none has, empty the origins' data \
-             directories and run `splitkey bootstrap --first`."
+             directories and run `splitkey bootstrap --first --replace-site`."
         ),
         (false, _) => print_outcome!("The cluster already exists; nothing was changed."),
+    }
+    // An existing cluster may be the one that was replaced, or may not have recorded the loss.
+    if is_new && arguments.replace_site {
+        let identity = replace_site(&admin.rpc, &admin.origins, 0).await?;
+        print_outcome!("The site is now {identity}.");
+    } else if arguments.replace_site || (is_new && !arguments.first) {
+        print_outcome!(
+            "Edges and DNS servers that follow another cluster refuse this one until you run \
+             `splitkey recover --accept-data-loss --replace-site`."
+        );
     }
     Ok(())
 }

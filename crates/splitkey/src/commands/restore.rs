@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use splitkey_admin_api::{pack, publishing::get_unix_time};
 use splitkey_catalog::{
-    CatalogState, Command, Resolution, restore_catalog,
+    CatalogState, Command, Resolution, RestorePurpose, restore_catalog,
     state::{CatalogPath, Change, FormatVersion, Provenance, PublicationId},
 };
 use splitkey_link::{Endpoint, Role, validate_name};
@@ -28,12 +28,19 @@ use crate::{
 };
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("purpose").required(true))]
 pub struct Arguments {
     /// The origin.toml of one stopped origin that has no catalog
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// A directory that `splitkey backup` wrote
     directory: PathBuf,
+    /// The site is lost: edges and DNS servers will follow this cluster, and never the former one again
+    #[arg(long, group = "purpose")]
+    replace_site: bool,
+    /// Only test the backup: this cluster serves no edge, and only an admin.toml with `rehearsal = true`
+    #[arg(long, group = "purpose")]
+    rehearsal: bool,
     /// Repeat a revocation that is newer than the backup, in every role
     #[arg(long, value_name = "NAME")]
     revoke: Vec<String>,
@@ -87,7 +94,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     } = backup.read_catalog()?.with_context(describe_absence)?;
     let generation = state.generation();
     // In an earlier format, the next commit would take the number of a lost generation.
-    state.apply(Command::RaiseFormat(FormatVersion::FOURTH))?;
+    state.apply(Command::RaiseFormat(FormatVersion::LATEST))?;
     for name in arguments.revoke {
         validate_name(&name).context("--revoke")?;
         ensure!(
@@ -134,12 +141,23 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if fs::exists(&temporary_directory)? {
         fs::remove_dir_all(&temporary_directory)?;
     }
-    restore_catalog(
+    let (purpose, consequence) = match arguments.rehearsal {
+        true => (
+            RestorePurpose::Rehearse,
+            "It is a rehearsal, so it answers only an admin.toml with `rehearsal = true`.",
+        ),
+        false => (
+            RestorePurpose::ReplaceSite,
+            "It then replaces the site for every edge and DNS server that lists one of its origins.",
+        ),
+    };
+    let cluster_id = restore_catalog(
         &temporary_directory,
         state,
         &config.origins,
         &name,
         get_unix_time(),
+        purpose,
     )
     .await?;
     create_private_directory(&temporary_directory)
@@ -150,8 +168,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         "Restored generation {generation} to {name}, and verified {} distinct files.\n\
          The backup cannot know of changes after {}: repeat later publishes, removals, takedowns, \
          revocations and changes of settings.\n\
-         Now start {name}, and every other origin without a catalog directory.\n\
-         If none of them was a member when the site was lost, restart the edges and DNS servers too.",
+         Now start {name}, and every other origin without a catalog directory, as cluster {cluster_id}.\n\
+         {consequence}",
         blobs.len() - damaged.len(),
         format_unix_time(time)
     );

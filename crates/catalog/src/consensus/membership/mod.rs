@@ -19,7 +19,9 @@ use super::{
     recovery::report::describe_divergence,
     request_order::check_origin_request,
     transport::{RETRY_INTERVAL, run_with_timeout},
-    types::{Member, Membership, NodeId, RaftMetrics, get_name, get_newest_members},
+    types::{
+        Member, Membership, NodeId, RaftMetrics, StoredMembership, get_name, get_newest_members,
+    },
 };
 
 /// A learner that is more entries behind the leader than this is not promoted.
@@ -131,6 +133,9 @@ impl Node {
                 admission != Admission::Rejoin || get_newest_members(current).contains_key(name),
                 "{name} was removed"
             );
+            if !get_newest_members(current).contains_key(name) {
+                self.transport.adopt_added_address(endpoint).await;
+            }
             // Requested after `metrics` was read, so an unknown node ID is a newer incarnation.
             let report = self.fetch_report(endpoint).await?;
             if current.get_node(&report.node_id).is_some() {
@@ -181,6 +186,31 @@ impl Node {
                 // Another membership change came first.
                 Err(_) => sleep(RETRY_INTERVAL).await,
             }
+        }
+    }
+
+    /// Adopts the address of each origin that is added while this incarnation is a member. Never returns.
+    pub async fn run_address_adoption(&self) {
+        let mut states = self.storage.state.subscribe_applied();
+        let mut previous = StoredMembership::default();
+        loop {
+            let change = states
+                .wait_for(|applied| applied.progress.membership.log_id() != previous.log_id());
+            let current = (change
+                .await
+                .expect("`self` has the sender")
+                .progress
+                .membership)
+                .clone();
+            if previous.get_node(&self.get_position().node_id).is_some() {
+                let previous_members = get_newest_members(previous.membership());
+                for (name, (_, member)) in get_newest_members(current.membership()) {
+                    if !previous_members.contains_key(name) {
+                        self.transport.adopt_added_address(&member.endpoint).await;
+                    }
+                }
+            }
+            previous = current;
         }
     }
 

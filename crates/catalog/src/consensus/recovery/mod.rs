@@ -4,6 +4,7 @@
 //! incarnation and reports its final log. If the coordinator's log is still the most up to date, it
 //! appends a membership of the new incarnations, and an ordinary election follows.
 
+mod history_loss;
 pub mod plan;
 pub mod report;
 mod survey;
@@ -23,22 +24,19 @@ use tokio::time::Instant;
 
 use self::{
     plan::{Plan, RecoveryError, plan_bootstrap, plan_recovery},
-    report::{
-        Report, Reports, describe_divergence, find_cluster_report, has_missed_commands,
-        list_diverged_origins,
-    },
+    report::{Report, Reports, describe_divergence, has_missed_commands, list_diverged_origins},
     survey::Survey,
 };
 use super::{
     blob_check::BlobCheckPurpose,
-    messages::{Fence, IncarnationRequest, LeaderRequest, RecoveryOverride, Request},
+    messages::{Fence, IncarnationRequest, RecoveryOverride, Request},
     metrics::METRICS,
     node::Node,
     storage::DiskCondition,
     transport::retry_until,
-    types::{Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH, is_placeholder_id},
+    types::{Entry, LeaderId, LogId, NodeId, Proposal, TERMS_PER_EPOCH},
 };
-use crate::state::{Command, FormatVersion};
+use crate::state::FormatVersion;
 
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(40);
@@ -62,40 +60,6 @@ pub fn read_unix_time() -> anyhow::Result<u64> {
 }
 
 impl Node {
-    /// Dates the loss by the median clock of the origins in `reports`. Of two middle clocks it takes the
-    /// later one, because only a date that is too early lets clients keep lost content.
-    async fn create_history_loss_command(
-        &self,
-        endpoints: &BTreeMap<String, Endpoint>,
-        reports: &Reports,
-    ) -> anyhow::Result<Command> {
-        let peers = (endpoints.values())
-            .filter(|peer| peer.name != self.endpoint.name && reports.contains_key(&peer.name));
-        let timeout = self.transport.request_timeout;
-        let readings = peers.map(|peer| self.transport.call(peer, &Request::GetTime, timeout));
-        let mut times: Vec<u64> = try_join_all(readings).await?;
-        times.push(read_unix_time()?);
-        times.sort_unstable();
-        let time = times[times.len() / 2];
-        Ok(Command::RecordHistoryLoss { time })
-    }
-
-    /// Returns the command that raises the format for a loss, if all `running_origins` support it. Fails if
-    /// the format would stay below the fourth, in which the next commit takes the number of a lost generation.
-    async fn create_format_command(
-        &self,
-        running_origins: Vec<&Endpoint>,
-    ) -> anyhow::Result<Option<Command>> {
-        let version = FormatVersion::LATEST;
-        match self.check_format_support(running_origins, version).await {
-            Ok(()) => Ok(Some(Command::RaiseFormat(version))),
-            Err(_) if self.storage.get_format_version() >= FormatVersion::FOURTH => Ok(None),
-            Err(error) => {
-                Err(error.context("a forced recovery needs this release on every running origin"))
-            }
-        }
-    }
-
     /// Attempts a recovery whenever there is no leader.
     pub async fn run_recovery(&self) {
         let earliest_recovery_time = Instant::now() + self.get_discovery_delay();
@@ -114,12 +78,6 @@ impl Node {
                     }
                     _ => false,
                 };
-                let is_other_cluster_running = plan == Err(RecoveryError::QuorumIsRunning)
-                    && (find_cluster_report(&survey.reports)
-                        .zip(survey.reports.get(&self.endpoint.name)))
-                    .is_some_and(|(cluster, own)| {
-                        !(cluster.details.history).has_same_bootstrap(&own.details.history)
-                    });
                 let is_announcement_due = (survey.reports.iter())
                     .any(|(name, report)| self.needs_announcement(name, report));
                 failure = match plan {
@@ -141,11 +99,6 @@ impl Node {
                 // Clients have seen a history that this disk lacks, so a recovery that depends on the
                 // disk must record the loss.
                 if has_missed_history && failure.is_some() && !is_announcement_due {
-                    if is_other_cluster_running
-                        && let Err(error) = self.storage.record_other_cluster()
-                    {
-                        tracing::warn!("cannot record that another cluster is running: {error}");
-                    }
                     (self.storage.log).update_metadata(|metadata| {
                         if metadata.condition == DiskCondition::Intact {
                             metadata.condition = DiskCondition::Damaged;
@@ -198,29 +151,10 @@ impl Node {
                 "a majority of the voters has started since this command began; run it again to \
                  record a loss"
             );
-            let command =
-                (self.create_history_loss_command(&survey.endpoints, &survey.reports)).await?;
-            let command = self
-                .order_command(id, "the site's history", command)
-                .await?;
-            // The format comes first, so that no commit after the record takes a lost number.
-            let version = self.wait_for_barrier().await?.catalog.get_format_version();
-            let running_origins = (survey.endpoints.values())
-                .filter(|origin| survey.reports.contains_key(&origin.name))
-                .collect();
-            if version < FormatVersion::LATEST
-                && let Some(command) = self.create_format_command(running_origins).await?
-            {
-                let proposal = Proposal::new(&command, None);
-                let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
-                outcome.context("the catalog format was not raised")??;
-            }
-            let proposal = Proposal::new(&command, None);
-            let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
-            self.wait_for_read_groups().await?;
+            let generation = self.record_history_loss(id, &survey).await?;
             return Ok(Recovered {
                 coordinator: self.endpoint.name.clone(),
-                generation: outcome.context("the loss was not recorded")??,
+                generation,
             });
         }
         let make_plan = |reports: &_| plan_recovery(reports, options);
@@ -291,30 +225,20 @@ impl Node {
             epoch,
             is_bootstrap,
         };
-        let mut commands = Vec::new();
-        // `restore` leaves only placeholders, and had one machine's clock to date its loss.
-        let is_restored = (reports[&plan.coordinator].membership.nodes())
-            .map(|(node_id, _)| *node_id)
-            .max()
-            .is_some_and(is_placeholder_id);
-        if site_history == SiteHistory::Lost || is_restored {
-            commands.push(
-                self.create_history_loss_command(&endpoints, &reports)
-                    .await?,
-            );
-            let participants = plan.participants.iter().map(|name| &endpoints[name]);
-            match self.create_format_command(participants.collect()).await {
-                Err(_) if is_bootstrap => {}
-                command => commands.extend(command?),
-            }
-        }
+        let record = self
+            .prepare_epoch_record(&plan, &endpoints, &reports, is_bootstrap, site_history)
+            .await?;
         let old_node_id = reports[&plan.coordinator].node_id;
         let append_membership = async {
             let fence_origin = async |name: String| {
                 let request = IncarnationRequest::Fence(fence);
                 let request = Request::ToIncarnation(reports[&name].node_id, request);
                 let report = match name == plan.coordinator {
-                    true => self.enter_epoch(fence).await?,
+                    true => {
+                        let mut report = self.enter_epoch(fence).await?;
+                        report.details.identity = reports[&name].details.identity;
+                        report
+                    }
                     false => Report {
                         details: reports[&name].details.clone(),
                         ..self
@@ -349,7 +273,9 @@ impl Node {
                 node_id: own_report.node_id,
             };
             // They precede the membership, so no log can elect a leader of this epoch without them.
-            for command in &commands {
+            let mut new_history = history.clone();
+            new_history.insert(LogId::new(leader_id, index));
+            for command in &record.list_commands(self.find_stored_identity(), &new_history) {
                 self.storage.log.append_entry(Entry {
                     log_id: LogId::new(leader_id, index),
                     payload: EntryPayload::Normal(Proposal::new(command, None)),

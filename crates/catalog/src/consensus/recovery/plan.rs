@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use splitkey_link::Endpoint;
 
-use super::report::{Reports, find_newest_report, is_superseded, list_diverged_origins};
+use super::report::{
+    Reports, find_newest_report, is_replaced, list_diverged_origins, may_have_outlived_replacement,
+};
 use crate::consensus::{
     messages::RecoveryOverride,
     storage::DiskCondition,
@@ -111,8 +113,10 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
     }
 
     let diverged = list_diverged_origins(reports);
-    let was_left_out =
-        |name: &String| newest.has_left_out(name, &reports[name]) || is_superseded(reports, name);
+    let was_left_out = |name: &String| match is_replaced(reports, name) {
+        true => !may_have_outlived_replacement(reports, name, newest),
+        false => newest.has_left_out(name, &reports[name]),
+    };
     let lacks_data = |name: &String| {
         reports
             .get(name)

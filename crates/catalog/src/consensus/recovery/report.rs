@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use splitkey_link::Endpoint;
+use splitkey_link::{ClusterIdentity, Endpoint};
 
 use crate::consensus::{
+    identity::derive_identity,
     storage::DiskCondition,
     types::{
-        LogHistory, LogId, Membership, NodeId, get_name, get_newest_members, is_placeholder_id,
-        is_quorum,
+        LogHistory, LogId, Membership, NodeId, get_name, get_newest_members, get_voter_names,
+        is_placeholder_id, is_quorum,
     },
 };
 
@@ -36,9 +37,9 @@ pub struct ReportDetails {
     /// No later entry holds a command.
     pub last_command: Option<LogId>,
     pub region: Option<String>,
-    /// The reply to `Request::HasSeenOtherCluster`.
+    /// The reply to `Request::GetClusterIdentity`. A survey asks only if it meets several logs.
     #[serde(skip)]
-    pub has_seen_other_cluster: bool,
+    pub identity: Option<ClusterIdentity>,
 }
 
 /// Reports by origin name.
@@ -124,29 +125,51 @@ impl Report {
     }
 }
 
-/// Returns whether the disk of the origin `name` is from a cluster that a restored one has replaced:
-/// that one has run without it, and it has seen that one's quorum. The log IDs of two clusters do not
-/// tell which is later, and without a quorum both sides of a divergence mark their disks as damaged.
-pub fn is_superseded(reports: &Reports, name: &str) -> bool {
+/// Iterates over the origins whose logs began with the same bootstrap or restore as that of `report`.
+fn iter_copies<'a>(
+    reports: &'a Reports,
+    report: &Report,
+) -> impl Iterator<Item = (&'a String, &'a Report)> {
+    (reports.iter())
+        .filter(|(_, other)| (other.details.history).has_same_bootstrap(&report.details.history))
+}
+
+/// Returns the latest identity in any copy of the log of `report`, or `None` if that log is empty.
+fn find_log_identity(reports: &Reports, report: &Report) -> Option<ClusterIdentity> {
+    (iter_copies(reports, report).filter_map(|(_, copy)| copy.details.identity))
+        .reduce(ClusterIdentity::merge_epochs)
+        .or_else(|| derive_identity(&report.details.history))
+}
+
+/// Returns whether another origin's cluster replaces that of the origin `name`. Log IDs order only
+/// the copies of one log, so identities order different logs.
+pub fn is_replaced(reports: &Reports, name: &str) -> bool {
     let report = &reports[name];
-    let has_run_without_origin = |other: &Report| {
-        !other.membership.voter_ids().all(is_placeholder_id)
-            && (get_newest_members(&other.membership).get(name))
-                .is_none_or(|(node_id, _)| is_placeholder_id(*node_id))
+    let replaces_own_cluster = |other: &Report| {
+        !(other.details.history).has_same_bootstrap(&report.details.history)
+            && (find_log_identity(reports, other).zip(find_log_identity(reports, report)))
+                .is_some_and(|(other, own)| other.replaces(&own))
     };
-    report.details.has_seen_other_cluster
-        && reports.values().any(|other| {
-            other.condition == DiskCondition::Intact
-                && !(other.details.history).has_same_bootstrap(&report.details.history)
-                && has_run_without_origin(other)
+    reports.values().any(replaces_own_cluster)
+}
+
+/// Returns whether the replaced cluster of the origin `name` may have gone on as the site: it has a
+/// quorum among `reports`, and no fewer disks than the log of `replacement`.
+pub fn may_have_outlived_replacement(reports: &Reports, name: &str, replacement: &Report) -> bool {
+    let report = &reports[name];
+    let copies = BTreeMap::from_iter(iter_copies(reports, report));
+    find_log_identity(reports, report).is_some_and(|identity| !identity.is_rehearsal)
+        && is_quorum(&get_voter_names(&report.membership), |voter| {
+            copies.contains_key(voter)
         })
+        && copies.len() >= iter_copies(reports, replacement).count()
 }
 
 /// Returns the report with the most up-to-date log. Among equal logs it prefers a voter's.
 pub fn find_newest_report(reports: &Reports) -> Option<(&String, &Report)> {
     let with_log = reports
         .iter()
-        .filter(|(name, report)| report.last_log_id.is_some() && !is_superseded(reports, name));
+        .filter(|(name, report)| report.last_log_id.is_some() && !is_replaced(reports, name));
     with_log
         .rev()
         .max_by_key(|(name, report)| (report.last_log_id, report.is_voter(name)))
@@ -156,7 +179,7 @@ pub fn find_newest_report(reports: &Reports) -> Option<(&String, &Report)> {
 /// most up-to-date log.
 pub fn find_cluster_report(reports: &Reports) -> Option<&Report> {
     (reports.iter())
-        .filter_map(|(name, report)| (!is_superseded(reports, name)).then_some(report))
+        .filter_map(|(name, report)| (!is_replaced(reports, name)).then_some(report))
         .max_by_key(|report| (report.can_win_election(reports), report.last_log_id))
 }
 

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
-use splitkey_link::Endpoint;
+use splitkey_link::{ClusterIdentity, Endpoint};
 
 use super::{
     plan::list_known_origins,
     report::{Report, ReportDetails, Reports},
 };
-use crate::consensus::{
-    errors::RequestError, messages::Request, node::Node, storage::DiskCondition,
-    types::get_newest_members,
+use crate::{
+    consensus::{errors::RequestError, messages::Request, node::Node, types::get_newest_members},
+    state::FormatVersion,
 };
 
 /// The origins that one origin knows of, by name, and the reports of those that answered.
@@ -68,8 +68,7 @@ impl Node {
                 history,
                 last_command,
                 region: self.config.region.clone(),
-                has_seen_other_cluster: metadata.condition == DiskCondition::Damaged
-                    && self.storage.has_seen_other_cluster(),
+                identity: None,
             },
         }
     }
@@ -81,13 +80,41 @@ impl Node {
         let (request, timeout) = (Request::GetDetailedReport, self.transport.request_timeout);
         let (report, details): (Report, Option<_>) =
             self.transport.call(endpoint, &request, timeout).await?;
-        let mut details: ReportDetails = details.context("the report has no details")?;
-        if report.condition == DiskCondition::Damaged {
-            let request = Request::HasSeenOtherCluster;
-            details.has_seen_other_cluster =
-                self.transport.call(endpoint, &request, timeout).await?;
-        }
+        let details = details.context("the report has no details")?;
         Ok(Report { details, ..report })
+    }
+
+    async fn fetch_identity(&self, endpoint: &Endpoint) -> anyhow::Result<Option<ClusterIdentity>> {
+        if endpoint.name == self.endpoint.name {
+            return Ok(self.find_stored_identity());
+        }
+        let (transport, timeout) = (&self.transport, self.transport.request_timeout);
+        let latest: FormatVersion = transport
+            .call(endpoint, &Request::GetLatestFormat, timeout)
+            .await?;
+        if latest < FormatVersion::SEVENTH {
+            return Ok(None);
+        }
+        transport
+            .call(endpoint, &Request::GetClusterIdentity, timeout)
+            .await
+    }
+
+    /// Adds the identities if `reports` have more than one log. An origin that then fails to answer
+    /// loses its report, because its log could not be ordered.
+    async fn add_identities(&self, endpoints: &BTreeMap<String, Endpoint>, reports: &mut Reports) {
+        let first_leaders =
+            (reports.values()).filter_map(|report| report.details.history.get_first_leader());
+        if BTreeSet::from_iter(first_leaders).len() < 2 {
+            return;
+        }
+        let requests = std::mem::take(reports)
+            .into_iter()
+            .map(async |(name, mut report)| {
+                report.details.identity = self.fetch_identity(&endpoints[&name]).await.ok()?;
+                Some((name, report))
+            });
+        reports.extend(join_all(requests).await.into_iter().flatten());
     }
 
     /// Asks the members, the configured origins and `other_origins` for their reports, and then the
@@ -141,6 +168,7 @@ impl Node {
                     Err(_) => {}
                 }
             }
+            self.add_identities(&endpoints, &mut reports).await;
             unasked = (list_known_origins(&reports).into_iter())
                 .filter(|(name, _)| !endpoints.contains_key(*name))
                 .map(|(name, endpoint)| (name.to_owned(), endpoint.clone()))

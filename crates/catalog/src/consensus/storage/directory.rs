@@ -14,7 +14,6 @@ use crate::{consensus::metrics::METRICS, state::FormatVersion};
 
 pub const LOG_FILE: &str = "log";
 pub const SNAPSHOT_FILE: &str = "snapshot";
-pub const OTHER_CLUSTER_FILE: &str = "other-cluster";
 const FORMAT_NAME: &str = "splitkey-catalog";
 /// A failed write is repeated until it succeeds. Meanwhile the origin acknowledges no entry, but it
 /// still votes and serves.

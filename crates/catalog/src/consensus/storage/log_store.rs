@@ -164,6 +164,11 @@ impl LogStore {
         entry.map(|entry| entry.log_id).or(metadata.purged)
     }
 
+    pub fn filter_map_entries<T>(&self, convert: impl Fn(&Entry) -> Option<T>) -> Vec<T> {
+        let log = self.0.lock();
+        log.iter_entries_from(0).filter_map(convert).collect()
+    }
+
     pub fn extend_history(&self, history: &mut LogHistory) {
         self.0
             .lock()

@@ -137,30 +137,6 @@ impl Storage {
         directory::find_marked_version(&self.directory.path).unwrap_or_default()
     }
 
-    /// Records that a quorum of another cluster is running. The record is void once the log changes. Blocks.
-    pub fn record_other_cluster(&self) -> io::Result<()> {
-        if !self.has_seen_other_cluster() {
-            let log_id = self.format_last_log_id();
-            (self.directory).replace_file(directory::OTHER_CLUSTER_FILE, |mut file| {
-                io::Write::write_all(&mut file, log_id.as_bytes())
-            })?;
-            self.directory.handle.sync_all()?;
-        }
-        Ok(())
-    }
-
-    pub fn has_seen_other_cluster(&self) -> bool {
-        std::fs::read_to_string(self.directory.path.join(directory::OTHER_CLUSTER_FILE))
-            .is_ok_and(|log_id| log_id == self.format_last_log_id())
-    }
-
-    fn format_last_log_id(&self) -> String {
-        (self.log.get_last_log_id()).map_or_else(String::new, |log_id| {
-            let leader = log_id.leader_id;
-            format!("{} {} {}\n", leader.term, leader.node_id, log_id.index)
-        })
-    }
-
     pub fn get_snapshot_length(&self) -> u64 {
         *self.directory.snapshot_length.lock()
     }

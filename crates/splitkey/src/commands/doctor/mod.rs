@@ -1,6 +1,7 @@
 //! `splitkey doctor`: checks a configuration, its machine and the cluster that it names.
 
 mod caa;
+mod cluster;
 mod findings;
 mod regions;
 
@@ -114,7 +115,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             check_start::<OriginNode>(file, &credentials).await
         }
         Role::Edge => {
-            let max_connections = load_config::<EdgeConfig>(file)?.relay.max_connections as u64;
+            let edge_config: EdgeConfig = load_config(file)?;
+            let record_path = edge_config.get_cluster_record_path();
+            cluster::check_record(&mut findings, &client, &config.origins, &record_path).await;
+            let max_connections = edge_config.relay.max_connections as u64;
             check_descriptor_limit(
                 &mut findings,
                 max_connections
@@ -122,9 +126,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             );
             check_start::<EdgeNode>(file, &credentials).await
         }
-        Role::Admin | Role::Publisher => load_config::<AdminConfig>(file).map(drop),
+        Role::Admin | Role::Publisher => {
+            load_config::<AdminConfig>(file).map(|config| config.require_cluster(&credentials))
+        }
         Role::Steering => {
-            regions::check_regions(&mut findings, &client, &load_config(file)?).await;
+            let dns_config: splitkey_dns::DnsConfig = load_config(file)?;
+            let record_path = dns_config.get_cluster_record_path();
+            cluster::check_record(&mut findings, &client, &config.origins, &record_path).await;
+            regions::check_regions(&mut findings, &client, &dns_config).await;
             check_start::<splitkey_dns::DnsServer>(file, &credentials).await
         }
     };
@@ -151,6 +160,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     check_quorum(&mut findings, &client, &config.origins).await;
     if matches!(identity.role, Role::Origin | Role::Admin | Role::Publisher) {
         let status = collect_status(&client, &config.origins).await;
+        cluster::check_status(&mut findings, &status);
         check_edges(&mut findings, &credentials, &status.edges).await;
         for origin in status.origins {
             check_certificates(
