@@ -38,7 +38,7 @@ pub struct OriginTraffic {
     pub members: Vec<Endpoint>,
     /// Shorter than the request's period if the process is younger.
     pub covered_period: Duration,
-    /// `None` if `access_log.statistics` is false.
+    /// `None` if the origin keeps no statistics.
     pub summary: Option<TrafficSummary>,
 }
 
@@ -67,7 +67,6 @@ impl Dimension {
 
     fn format_key(self, key: &[u8]) -> String {
         match (self, key) {
-            (_, []) => ABSENT.into(),
             (Self::Network, &[a, b, c]) => format!("{}/24", IpAddr::from([a, b, c, 0])),
             (Self::Network, _) => {
                 let octets: [u8; 16] = std::array::from_fn(|index| *key.get(index).unwrap_or(&0));
@@ -87,6 +86,16 @@ pub struct TrafficKeys<'a> {
     pub mode: &'a str,
 }
 
+/// No key may be empty: `memcmp` is slow on the dangling pointer of an empty one.
+#[inline]
+fn to_key(value: &[u8]) -> &[u8] {
+    if value.is_empty() {
+        ABSENT.as_bytes()
+    } else {
+        value
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TrafficSummary {
     total: Usage,
@@ -99,13 +108,13 @@ impl TrafficSummary {
     pub fn add_usage(&mut self, keys: &TrafficKeys, usage: Usage) {
         self.total += usage;
         let [archives, paths, networks, agents, modes] = &mut self.tables;
-        archives.add_usage(keys.archive, usage);
-        paths.add_usage(keys.path, usage);
+        archives.add_usage(to_key(keys.archive), usage);
+        paths.add_usage(to_key(keys.path), usage);
         match keys.client_address.to_canonical() {
             IpAddr::V4(address) => networks.add_usage(&address.octets()[..3], usage),
             IpAddr::V6(address) => networks.add_usage(&address.octets()[..6], usage),
         }
-        agents.add_usage(keys.agent, usage);
+        agents.add_usage(to_key(keys.agent), usage);
         modes.add_usage(keys.mode.as_bytes(), usage);
     }
 
@@ -166,7 +175,7 @@ impl SiteTraffic {
             let cause = match reply {
                 Err(error) => error,
                 Ok(OriginTraffic { summary: None, .. }) => {
-                    "`access_log.statistics` is false".into()
+                    "it keeps no statistics; set `access_log.statistics = true`".into()
                 }
                 Ok(OriginTraffic {
                     summary: Some(summary),

@@ -75,11 +75,20 @@ impl DigestServer {
     }
 
     async fn serve_client(&self, client: DigestClient) -> anyhow::Result<()> {
-        let DigestClient {
-            socket,
-            received,
-            permit: _permit,
-        } = client;
+        tokio::select! {
+            result = self.serve_socket(client.socket, client.received) => result,
+            () = client.permit.wait_until_blocked() => {
+                metrics::Outcome::Blocked.get_counter().inc();
+                Ok(())
+            }
+        }
+    }
+
+    async fn serve_socket(
+        &self,
+        socket: std::net::TcpStream,
+        received: Bytes,
+    ) -> anyhow::Result<()> {
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(CLIENT_TIMEOUT))?;
         let (reader, writer) = TcpStream::from_std(socket)?.into_split();
         let socket = tokio::io::join(io::Cursor::new(received).chain(reader), writer);

@@ -1,5 +1,6 @@
 //! Edge node: relay, record assembly, cache and peer fill.
 
+mod blocks;
 pub mod cache;
 mod client_counts;
 pub mod config;

@@ -144,6 +144,11 @@ impl EdgeNode {
                     ..relay.get_load()
                 }
             });
+        splitkey_link::spawn_supervised(crate::blocks::follow_blocks(
+            node.relay.clone(),
+            client.clone(),
+            node.control.subscribe_origins(),
+        ));
         splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
             node.cache.clone(),
             client,

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use splitkey_network::{Bucket, BucketHashes};
 
 use crate::{
-    Rate, Role,
-    rpc::{Limits, Route, Rpc},
+    Endpoint, Rate, Role,
+    rpc::{Client, Error, Limits, Route, Rpc},
 };
 
 /// The default is that of a site that has never blocked a network.
@@ -18,29 +18,43 @@ pub struct BlockListVersion {
     pub hash: u64,
 }
 
-/// Takes the version that this origin last reported, if any. The origin replies once it has another,
-/// or after [`Self::MAX_WAIT`]. The connection's keep-alive detects a lost origin.
-pub struct PollBlocks;
-
-impl PollBlocks {
-    /// Below the route's timeout, and so long that the polls cost an idle origin nothing.
-    pub const MAX_WAIT: Duration = Duration::from_mins(50);
+impl BlockListVersion {
+    pub fn format_tag(&self) -> String {
+        format!("{:x}-{:x}", self.change_count, self.hash)
+    }
 }
 
-impl Rpc for PollBlocks {
-    const ROUTE: Route = Route {
-        path: "/edge/blocks/poll",
-        roles: &[Role::Edge],
-        // Each replaced process of an edge has a poll open too.
-        limits: Limits {
-            timeout: Duration::from_hours(1),
-            rate: Rate::new(50, 100),
-            max_concurrency: 64,
-            ..Limits::CONTROL
-        },
-    };
-    type Request = Option<BlockListVersion>;
-    type Reply = BlockListVersion;
+/// Its path ends with the tag of the version that this origin last reported, or with any other word.
+/// The origin replies with its [`BlockListVersion`] once that has another tag, or after
+/// [`MAX_POLL_WAIT`]. The connection's keep-alive detects a lost origin.
+pub const POLL_ROUTE: Route = Route {
+    path: "/edge/blocks/poll/{tag}",
+    roles: &[Role::Edge],
+    // Each replaced process of an edge has a poll open too.
+    limits: Limits {
+        max_request_size: 0,
+        timeout: Duration::from_secs(120),
+        rate: Rate::new(50, 100),
+        max_concurrency: 64,
+    },
+};
+
+/// Below the route's timeout, and so long that the polls add 1% to an edge's heartbeats.
+pub const MAX_POLL_WAIT: Duration = Duration::from_secs(110);
+
+pub async fn poll_blocks(
+    client: &Client,
+    origin: &Endpoint,
+    known_version: Option<BlockListVersion>,
+) -> Result<BlockListVersion, Error> {
+    let tag = known_version.map_or("none".into(), |version| version.format_tag());
+    (client.call(
+        origin,
+        Role::Origin,
+        &POLL_ROUTE.path.replace("{tag}", &tag),
+        &(),
+    ))
+    .await
 }
 
 /// Returns some of the buckets that differ from the edge's, as of a read barrier, so that no origin
@@ -48,8 +62,8 @@ impl Rpc for PollBlocks {
 pub struct FetchBlocks;
 
 impl FetchBlocks {
-    /// A reply ends with the bucket that reaches this count: 200 kB for IPv4.
-    pub const MAX_NETWORK_COUNT: usize = 32 << 10;
+    /// A reply ends with the bucket that reaches this count: 800 kB for IPv4.
+    pub const MAX_NETWORK_COUNT: usize = 128 << 10;
 }
 
 impl Rpc for FetchBlocks {

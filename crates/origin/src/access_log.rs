@@ -29,7 +29,7 @@ const BATCH_LENGTH: usize = 64 * 1024;
 const WARNING_INTERVAL: Duration = Duration::from_mins(1);
 
 /// The `[access_log]` table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AccessLogConfig {
     /// The file to append to, reopened on SIGHUP. Without it there is no access log.
@@ -37,19 +37,10 @@ pub struct AccessLogConfig {
     pub format: AccessLogFormat,
     /// A second file, which gets one JSON object when each response ends.
     pub outcome_path: Option<PathBuf>,
-    /// Whether responses are counted for `splitkey stats`. See journal/traffic-statistics.md for the cost.
-    pub statistics: bool,
-}
-
-impl Default for AccessLogConfig {
-    fn default() -> Self {
-        Self {
-            path: None,
-            format: AccessLogFormat::default(),
-            outcome_path: None,
-            statistics: true,
-        }
-    }
+    /// Whether responses are counted for `splitkey stats` and `splitkey top`. That costs up to 4% of a
+    /// small request's CPU time, so by default only an origin that writes a log does it. Turn it on
+    /// unless the origin is short of CPU time (journal/traffic-statistics.md).
+    pub statistics: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,11 +95,12 @@ impl AccessLog {
             config.path.is_none() || config.path != config.outcome_path,
             "key `access_log.outcome_path`: expected another file than access_log.path"
         );
+        let has_log = config.path.is_some() || config.outcome_path.is_some();
         Ok(Self {
             format: config.format,
             accesses: open(&config.path).context("key `access_log.path`")?,
             outcomes: open(&config.outcome_path).context("key `access_log.outcome_path`")?,
-            statistics: match config.statistics {
+            statistics: match config.statistics.unwrap_or(has_log) {
                 true => Statistics::new(Instant::now(), SystemTime::now()),
                 false => Statistics::default(),
             },

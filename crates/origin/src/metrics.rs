@@ -50,6 +50,7 @@ pub(crate) struct Metrics {
     pub responses: IntCounterVec,
     pub probes: IntCounterVec,
     pub connection_errors: IntCounterVec,
+    pub rule_refusals: IntCounterVec,
     pub mac_failures: IntCounterVec,
     pub dropped_log_bytes: IntCounter,
     pub pushed_bytes: IntCounter,
@@ -97,6 +98,11 @@ fn register_metrics() -> prometheus::Result<Metrics> {
             "splitkey_origin_connection_errors_total",
             "Client connections that the origin ended because of an error.",
             &["cause"]
+        )?,
+        rule_refusals: register_int_counter_vec!(
+            "splitkey_origin_rule_refusals_total",
+            "Requests that one of the site's rules refused.",
+            &["rule", "cause"]
         )?,
         mac_failures: register_int_counter_vec!(
             "splitkey_origin_mac_failures_total",

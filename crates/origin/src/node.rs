@@ -30,6 +30,7 @@ use crate::{
     restart_intent,
     saved_pins::SavedPins,
     successor::{self, Successor},
+    traffic::{self, ClientControls},
 };
 
 /// A running origin. It serves until the process exits.
@@ -147,7 +148,9 @@ impl OriginNode {
         let evidence = Evidence::default();
         let ledger = Ledger::open(&config.data_directory, evidence.clone());
         let sent_blobs = fill::SentBlobs::open(&config.data_directory);
+        let client_controls = ClientControls::default();
         let dependencies = relay::Dependencies {
+            client_controls: client_controls.clone(),
             sent_blobs: sent_blobs.clone(),
             evidence: evidence.clone(),
             sha256_cache,
@@ -209,7 +212,11 @@ impl OriginNode {
             splitkey_replication::create_routes(replicator.clone(), prefetch),
         );
         let routes = operations::require_revocation_list(
-            edge_routes,
+            edge_routes.merge(client_controls.start(
+                &catalog,
+                admission.clone(),
+                rpc::Client::new(credentials.clone()),
+            )),
             &[Role::Edge, Role::Admin],
             catalog.clone(),
             has_caught_up.clone(),
@@ -236,7 +243,7 @@ impl OriginNode {
         ))
         .merge(operations::create_renewal_routes(config, catalog.clone())?)
         .merge(operations::require_revocation_list(
-            admin_routes,
+            admin_routes.merge(traffic::create_admin_routes(&catalog)),
             &[Role::Admin, Role::Publisher],
             catalog.clone(),
             has_caught_up.clone(),

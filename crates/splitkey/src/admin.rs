@@ -115,6 +115,18 @@ impl Admin {
         .await
     }
 
+    /// Sends `request`, which changes nothing, to one origin after another.
+    pub(crate) async fn query<R: rpc::Rpc>(
+        &self,
+        rpc: impl Fn() -> R,
+        request: &R::Request,
+    ) -> anyhow::Result<R::Reply> {
+        let (session, rpc) = (self.open_session().await, &rpc);
+        let client = &session.client;
+        let attempt = |origin| async move { Ok(client.invoke(rpc(), origin, request).await?) };
+        Ok(session.run_with_failover(attempt).await?)
+    }
+
     /// Sends `request` to one origin after another, under one ID. An attempt that arrives late thus
     /// neither takes effect again nor undoes a later command.
     pub(crate) async fn submit_change<R: rpc::Rpc>(

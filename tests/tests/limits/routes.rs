@@ -12,7 +12,7 @@ use futures::{StreamExt, future::join_all, stream};
 use splitkey_admin_api::credentials::{ProbeQuorum, RenewCertificate};
 use splitkey_harness::{Cluster, ClusterOptions, Direction, Node, Proxy, RunCommand, TIMEOUT};
 use splitkey_link::{
-    CredentialFiles, Credentials, Endpoint, Role,
+    CredentialFiles, Credentials, Endpoint, Role, blocks,
     cluster_follower::messages::{PollCluster, PollMembers},
     digest::RenewLeases,
     fill::{
@@ -82,6 +82,8 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         PollRevocations::ROUTE,
         PollCluster::ROUTE,
         PollMembers::ROUTE,
+        blocks::POLL_ROUTE,
+        blocks::FetchBlocks::ROUTE,
         MeasureDistance::ROUTE,
         SEGMENT_ROUTE,
     ];

@@ -109,6 +109,7 @@ impl Site {
             http: Default::default(),
             admission: Admission::new(admission),
             evidence: Default::default(),
+            client_controls: Default::default(),
             access_log: AccessLog::open(&Default::default())?,
             store: self.store.clone(),
             tagging: Tagging::new(&tagging, self.store.clone()),

@@ -16,6 +16,11 @@ use crate::{create_get_command, wait_for_json};
 
 const IMAGE_SIZE: u64 = 100 << 20;
 
+fn start_counting_cluster(origin_count: usize, edge_count: usize) -> Result<Cluster> {
+    let options = ClusterOptions::new(origin_count, edge_count);
+    Cluster::start_with(options.with_origin_setting("access_log.statistics=true"))
+}
+
 fn get_count(object: &Value, key: &str) -> u64 {
     object[key].as_u64().unwrap_or(0)
 }
@@ -27,7 +32,7 @@ fn find_row<'a>(report: &'a Value, dimension: &str, key: &str) -> &'a Value {
 
 #[test]
 fn site_wide_bytes_agree_with_the_load_generator() -> Result<()> {
-    let cluster = Cluster::start(3, 2)?;
+    let cluster = start_counting_cluster(3, 2)?;
     let options: LoadOptions =
         "--packages 60 --images 0 --mix package --clients 8 --downloads 600 --duration 1h \
         --modes sha1,sha256,tls13 --source-addresses 127.0.1.1,127.0.2.1"
@@ -157,10 +162,14 @@ fn aborted_downloads_count_what_was_sent_in_the_statistics_and_in_goaccess() -> 
 
 #[test]
 fn running_download_is_shown_and_client_text_stays_text() -> Result<()> {
-    let cluster = Cluster::start(1, 1)?;
+    let cluster = start_counting_cluster(1, 1)?;
     cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
     let mut client = cluster.connect(0, Mode::Sha256)?;
-    client.send_request("GET", "/image?query", &[("User-Agent", "<script>\u{9b}2J")])?;
+    client.send_request(
+        "GET",
+        "/x/../im%61ge?query",
+        &[("User-Agent", "<script>\u{9b}2J")],
+    )?;
     client.read_head()?;
     wait_until("top shows the download", || {
         client.read_bytes(20_000).unwrap();
@@ -186,14 +195,13 @@ fn running_download_is_shown_and_client_text_stays_text() -> Result<()> {
 
 #[test]
 fn origin_without_statistics_is_named() -> Result<()> {
-    let options = ClusterOptions::new(1, 1).with_origin_setting("access_log.statistics=false");
-    let cluster = Cluster::start_with(options)?;
+    let cluster = Cluster::start(1, 1)?;
     let error = cluster
         .create_admin_command("stats")
         .run_checked()
         .unwrap_err();
     assert!(
-        format!("{error:#}").contains("`access_log.statistics` is false"),
+        format!("{error:#}").contains("set `access_log.statistics = true`"),
         "{error:#}"
     );
     Ok(())

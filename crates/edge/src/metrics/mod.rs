@@ -93,6 +93,8 @@ pub(crate) enum Outcome {
     /// The edge is full, or no origin has handshake capacity.
     Refused,
     ClientLimit,
+    /// The client is in the site's block list.
+    Blocked,
     ClientAborted,
     OriginAborted,
     BadRecordMac,
@@ -106,6 +108,7 @@ impl Outcome {
             Self::Finished => "finished",
             Self::Refused => "refused",
             Self::ClientLimit => "client_limit",
+            Self::Blocked => "blocked",
             Self::ClientAborted => "client_aborted",
             Self::OriginAborted => "origin_aborted",
             Self::BadRecordMac => "bad_record_mac",

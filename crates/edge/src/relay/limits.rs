@@ -1,4 +1,4 @@
-//! Limits on the number of client connections: in total, per client, and waiting for a worker.
+//! Limits on client connections: in total, per client, waiting for a worker, and from blocked networks.
 
 use std::{
     net::IpAddr,
@@ -8,6 +8,8 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use splitkey_network::BlockList;
+use tokio::sync::watch;
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::{RelayConfig, engine::INDEX_BITS};
@@ -48,6 +50,7 @@ pub(super) struct ConnectionLimits {
     /// Holds one token per connection.
     pub tracker: TaskTracker,
     client_counts: Mutex<ClientCounts>,
+    pub block_list: watch::Sender<Arc<BlockList>>,
 }
 
 /// Counts a connection against the limits, and delays the end of a drain, until it is dropped.
@@ -70,10 +73,14 @@ impl ConnectionLimits {
             max_connections_per_client: config.max_connections_per_client,
             tracker: TaskTracker::new(),
             client_counts: Mutex::default(),
+            block_list: watch::Sender::default(),
         }
     }
 
     pub fn acquire_permit(self: &Arc<Self>, client: IpAddr) -> Result<ClientPermit, Outcome> {
+        if self.block_list.borrow().contains(client) {
+            return Err(Outcome::Blocked);
+        }
         let mut client_counts = self.client_counts.lock();
         if self.tracker.len() >= self.max_connections {
             return Err(Outcome::Refused);
@@ -90,6 +97,13 @@ impl ConnectionLimits {
             client,
             _token: self.tracker.token(),
         })
+    }
+}
+
+impl ClientPermit {
+    pub async fn wait_until_blocked(&self) {
+        let mut lists = self.limits.block_list.subscribe();
+        drop(lists.wait_for(|list| list.contains(self.client)).await);
     }
 }
 

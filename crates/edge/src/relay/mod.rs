@@ -29,6 +29,7 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use splitkey_link::{Credentials, Endpoint, Listeners, fleet::EdgeLoad};
+use splitkey_network::BlockList;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -138,6 +139,18 @@ impl Relay {
             refused_connection_count: Outcome::Refused.get_counter().get(),
             sent_bytes: metrics::SENT_BYTES.get(),
             ..EdgeLoad::default()
+        }
+    }
+
+    pub(crate) fn get_block_list(&self) -> Arc<BlockList> {
+        self.limits.block_list.borrow().clone()
+    }
+
+    /// Resets the new and the open connections of the clients in `list`.
+    pub(crate) fn set_block_list(&self, list: Arc<BlockList>) {
+        self.limits.block_list.send_replace(list.clone());
+        for worker in self.workers.iter() {
+            worker.close_blocked_clients(list.clone());
         }
     }
 

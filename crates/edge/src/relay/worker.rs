@@ -22,6 +22,7 @@ use rustix::{
 };
 use socket2::SockRef;
 use splitkey_link::{RelayStream, frame::HostExpiry};
+use splitkey_network::BlockList;
 use tokio::sync::{mpsc, watch};
 
 use super::{
@@ -72,6 +73,7 @@ enum Message {
     RetireLinks,
     Wake(usize),
     Drain,
+    CloseBlockedClients(Arc<BlockList>),
 }
 
 struct LinkSocket {
@@ -157,6 +159,10 @@ impl WorkerHandle {
 
     pub fn start_drain(&self) {
         self.send(Message::Drain);
+    }
+
+    pub fn close_blocked_clients(&self, list: Arc<BlockList>) {
+        self.send(Message::CloseBlockedClients(list));
     }
 
     fn send(&self, message: Message) {
@@ -327,6 +333,7 @@ impl<Source: ContentSource> Worker<Source> {
 
     fn handle_message(&mut self, message: Message, now: Instant) {
         match message {
+            Message::CloseBlockedClients(list) => self.engine.close_blocked_clients(&list),
             Message::Wake(index) => self.engine.handle_writable(index),
             Message::StartAccepting(acceptor) => {
                 (self

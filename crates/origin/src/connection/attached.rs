@@ -1,7 +1,7 @@
 //! A connection that an edge opened with `Attach`. It carries a descriptor's records, and has no
 //! input and no way to write any other record.
 
-use std::time::Instant;
+use std::{net::IpAddr, time::Instant};
 
 use splitkey_admin_api::{
     evidence::{ByteKind, Outcome},
@@ -99,6 +99,13 @@ impl Attached {
         }
     }
 
+    pub fn get_client_address(&self) -> IpAddr {
+        self.descriptor
+            .get_descriptor()
+            .get_summary()
+            .client_address
+    }
+
     /// A `state` of `None` is a failed barrier.
     pub fn complete_barrier(
         &mut self,
@@ -110,6 +117,10 @@ impl Attached {
         let is_taken_down = state.get_takedowns().contains(&blob);
         if state.is_revoked(&context.peer.identity.name) {
             abort("edge_revoked")
+        } else if (context.environment.client_controls.block_list.load())
+            .contains(self.get_client_address())
+        {
+            abort("blocked")
         } else if is_taken_down && !self.request.is_optional {
             abort("taken_down")
         } else if is_taken_down || context.environment.is_draining {

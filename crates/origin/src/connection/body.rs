@@ -1,19 +1,23 @@
-//! Bodies that the origin sends itself, a slice per turn: passthrough content and listings.
+//! Bodies that advance a slice per turn: passthrough content, listings and whatever a rule paces.
 
 use std::{collections::VecDeque, mem};
 
 use bytes::Bytes;
 use splitkey_http::ListingBody;
 use splitkey_link::digest::Part;
+use splitkey_record::MAX_PLAINTEXT_LENGTH;
 use splitkey_store::BlobPin;
-use splitkey_tagging::TagHandle;
+use splitkey_tagging::{StreamId, TagHandle};
 
 use super::{
     Context, Established, Transition,
     established::Phase,
     transport::{Alert, Transport},
 };
-use crate::admission::{BodyPermit, MIN_GRANT_LENGTH};
+use crate::{
+    admission::{BodyPermit, MIN_GRANT_LENGTH},
+    traffic::Allowance,
+};
 
 /// Under a low uplink cap, a slice is as short as a piece of fill.
 const MAX_SLICE_LENGTH: u64 = 64 * 1024;
@@ -31,13 +35,60 @@ enum Source {
         /// Verified bytes from the first part's offset on.
         content: Bytes,
     },
+    /// Content that the edge sends.
+    Splices(Splices),
+}
+
+struct Splices {
+    stream: StreamId,
+    pin: BlobPin,
+    parts: VecDeque<Part>,
+    is_range_started: bool,
+}
+
+impl Splices {
+    /// Queues one text part, or about `max_length` bytes of a range. Returns their length.
+    fn queue_slice(
+        &mut self,
+        max_length: u64,
+        transport: &mut Transport,
+        context: &mut Context,
+    ) -> u64 {
+        let queued_length = transport.get_queued_length();
+        match self.parts.pop_front() {
+            None => {}
+            Some(Part::Text { text }) => transport.write(text.into(), context),
+            Some(Part::Range { offset, length }) => {
+                if !self.is_range_started {
+                    transport.start_range(offset + length);
+                }
+                // Slices end at the boundaries of records.
+                let slice_length = length.min(max_length - offset % MAX_PLAINTEXT_LENGTH as u64);
+                transport.splice_slice(
+                    self.stream,
+                    self.pin.clone(),
+                    offset,
+                    slice_length,
+                    context,
+                );
+                self.is_range_started = slice_length < length;
+                if self.is_range_started {
+                    let (offset, length) = (offset + slice_length, length - slice_length);
+                    self.parts.push_front(Part::Range { offset, length });
+                }
+            }
+        }
+        transport.get_queued_length() - queued_length
+    }
 }
 
 pub(super) struct OriginBody {
     source: Source,
     is_loading: bool,
     permit: Option<BodyPermit>,
-    /// The passthrough budget is used up. The next tick tries again.
+    /// Present if a rule limits the rate, which [`Source::Splices`] requires.
+    pub pacer: Option<Box<Allowance>>,
+    /// The passthrough budget or the client's rate is used up. The next tick tries again.
     pub is_waiting_for_budget: bool,
     /// The connection closes after this body.
     pub is_last: bool,
@@ -50,20 +101,29 @@ impl OriginBody {
             parts: parts.into(),
             content: Bytes::new(),
         };
+        Self::new(source, permit)
+    }
+
+    pub fn from_listing(listing: Box<ListingBody>, permit: Option<BodyPermit>) -> Self {
+        Self::new(Source::Listing(listing, Bytes::new()), permit)
+    }
+
+    pub fn from_splices(stream: StreamId, pin: BlobPin, parts: Vec<Part>) -> Self {
+        let splices = Splices {
+            stream,
+            pin,
+            parts: parts.into(),
+            is_range_started: false,
+        };
+        Self::new(Source::Splices(splices), None)
+    }
+
+    fn new(source: Source, permit: Option<BodyPermit>) -> Self {
         Self {
             source,
             is_loading: false,
             permit,
-            is_waiting_for_budget: false,
-            is_last: false,
-        }
-    }
-
-    pub fn from_listing(listing: Box<ListingBody>, permit: Option<BodyPermit>) -> Self {
-        Self {
-            source: Source::Listing(listing, Bytes::new()),
-            is_loading: false,
-            permit,
+            pacer: None,
             is_waiting_for_budget: false,
             is_last: false,
         }
@@ -77,7 +137,7 @@ impl OriginBody {
     fn is_finished(&self) -> bool {
         match &self.source {
             Source::Listing(listing, rest) => listing.is_finished() && rest.is_empty(),
-            Source::Blob { parts, .. } => parts.is_empty(),
+            Source::Blob { parts, .. } | Source::Splices(Splices { parts, .. }) => parts.is_empty(),
         }
     }
 
@@ -95,6 +155,7 @@ impl OriginBody {
                 parts,
                 content,
             } => (pin, parts, content),
+            Source::Splices(_) => return None,
         };
         let slice = match &mut parts[0] {
             Part::Text { text } => mem::take(text).into(),
@@ -138,11 +199,16 @@ impl Established {
     fn send_slice(&mut self, mut body: Box<OriginBody>, token: u64, context: &mut Context) {
         let allowance =
             (body.permit.as_mut()).map_or(u64::MAX, |permit| permit.get_allowance(context.now));
+        let allowance = (body.pacer.as_ref()).map_or(allowance, |pacer| {
+            allowance.min(pacer.get_slice_length(context.now))
+        });
         let slice_length = (context.peer.share.get_max_fill_length() as u64)
             .clamp(MIN_GRANT_LENGTH as u64, MAX_SLICE_LENGTH);
-        let mut length = 0;
+        let (mut length, mut spliced_length) = (0, 0);
         if allowance == 0 {
             body.is_waiting_for_budget = true;
+        } else if let Source::Splices(splices) = &mut body.source {
+            spliced_length = splices.queue_slice(allowance, &mut self.transport, context);
         } else if let Some(slice) = body.take_slice(
             allowance.min(slice_length),
             token,
@@ -157,6 +223,10 @@ impl Established {
             }
         } else {
             body.is_loading = true;
+        }
+        if let (Some(pacer), paced_length @ 1..) = (&mut body.pacer, length as u64 + spliced_length)
+        {
+            pacer.record_slice(paced_length, context.now);
         }
         if !body.is_ready(&self.transport) {
             // A slow client must not keep content in memory after the cache has evicted it.

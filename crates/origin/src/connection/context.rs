@@ -15,13 +15,14 @@ use splitkey_store::{BlobRef, BlobStore};
 use splitkey_tagging::{DescriptorUse, LinkId, Source, TagHandle};
 use splitkey_tls::SiteCertificates;
 
-use super::{FrameQueue, ServedBlobs, Sha256Cache};
+use super::{FrameQueue, ServedBlobs, Sha256Cache, rules::RuleCache};
 use crate::{
     access_log::LogBuffer,
     admission::{ConnectionPermit, Controller, EdgeShare, LinkCommitment, Refusal, Work},
     evidence::{Evidence, Recorder},
     fill::SentBlobs,
     metrics::{METRICS, ResponseCounts},
+    traffic::ClientControls,
 };
 
 /// With its tags this late, a link's origin counts as full whatever its estimates say.
@@ -121,6 +122,8 @@ pub(crate) struct Environment {
     pub handle: TagHandle,
     pub token_signer: Arc<TokenSigner>,
     pub log: LogBuffer,
+    pub client_controls: ClientControls,
+    pub rule_cache: RuleCache,
     pub evidence: Evidence,
     pub response_counts: ResponseCounts,
     /// Blobs served since the last new link or read error.

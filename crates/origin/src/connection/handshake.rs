@@ -17,7 +17,7 @@ use crate::{
 
 pub(super) struct Handshaking {
     id: ConnectionId,
-    client_address: IpAddr,
+    pub client_address: IpAddr,
     client: ClientShare,
     /// `None` until the first turn, so that a queued connection holds no library session.
     handshake: Option<Handshake>,

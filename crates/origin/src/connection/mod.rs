@@ -16,6 +16,7 @@ mod output;
 mod pipeline;
 mod push;
 mod requests;
+mod rules;
 mod sealing;
 mod served;
 mod sha256_cache;
@@ -123,6 +124,15 @@ impl Connection {
             State::Handshaking(_) => None,
             State::Established(established) => Some(&mut established.transport.output),
             State::Attached(attached) => Some(&mut attached.output),
+        }
+    }
+
+    /// Returns the address that the edge has stated.
+    pub fn get_client_address(&self) -> IpAddr {
+        match &self.state {
+            State::Handshaking(handshaking) => handshaking.client_address,
+            State::Established(established) => established.client_address,
+            State::Attached(attached) => attached.get_client_address(),
         }
     }
 
@@ -272,7 +282,7 @@ impl Connection {
     }
 }
 
-fn count_error(cause: &str) {
+pub(crate) fn count_error(cause: &str) {
     METRICS.connection_errors.with_label_values(&[cause]).inc();
 }
 

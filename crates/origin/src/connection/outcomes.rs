@@ -21,7 +21,7 @@ use super::{Context, Established, established::Phase};
 use crate::{
     access_log::End,
     metrics::METRICS,
-    traffic::{RecordText, RequestedContent, ResponseRecord},
+    traffic::{Allowance, RecordText, RequestedContent, ResponseRecord},
 };
 
 const MAX_SAMPLE_PATH_LENGTH: usize = 1024;
@@ -82,6 +82,7 @@ pub(super) struct OpenResponse {
     granted_length: Option<u64>,
     /// The sent bytes that the statistics include.
     counted_length: u64,
+    allowance: Option<Box<Allowance>>,
     /// `None` without logs and statistics.
     record: Option<ResponseRecord>,
 }
@@ -175,7 +176,7 @@ impl Established {
         self.repeats_requests = request.repeats_after_close();
         let (environment, peer) = (&mut *context.environment, &mut *context.peer);
         let (tracker, mode) = (&mut self.outcomes, self.transport.get_mode());
-        let content = std::mem::take(&mut tracker.next_content);
+        let mut content = std::mem::take(&mut tracker.next_content);
         let handshake_duration = tracker.handshake_duration.take();
         tracker.is_probe =
             (request.probe_token).is_some_and(|token| environment.evidence.is_probe_token(token));
@@ -217,7 +218,11 @@ impl Established {
         if let Some(record) = &record {
             environment.log.append_start(record, &peer.identity.name);
         }
+        if let Some(allowance) = &mut content.allowance {
+            allowance.reserve_body(content.granted_length.unwrap_or(body_length), context.now);
+        }
         Some(OpenResponse {
+            allowance: content.allowance,
             body_start: 0,
             end: u64::MAX,
             body_length,
@@ -337,6 +342,12 @@ impl Established {
             context,
         );
         response.count_usage(end.sent_bytes, 1, context);
+        // Another origin may send the rest of the body, and charges nothing for it.
+        if let Some(allowance) = &response.allowance
+            && !matches!(outcome, None | Some(Outcome::LinkLost))
+        {
+            allowance.refund_unsent(end.sent_bytes, context.now);
+        }
         if let Some(record) = &response.record {
             (context.environment.log).append_end(record, &context.peer.identity.name, &end);
         }

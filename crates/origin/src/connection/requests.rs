@@ -128,8 +128,9 @@ impl Established {
                 }
                 break;
             };
-            let response = context.environment.site.create_response(&request, state);
-            self.outcomes.next_content = RequestedContent::new(&request);
+            let mut response = context.environment.site.create_response(&request, state);
+            self.outcomes.next_content = RequestedContent::new(&mut response);
+            self.apply_rules(&request, &mut response, state, context);
             if is_last_request {
                 self.prepare_sealing(&mut request, &response.body, context);
             }
@@ -157,6 +158,15 @@ impl Established {
         self.requests.consume(offset);
         if offset < covered_length && matches!(self.phase, Phase::Reading { .. }) {
             self.phase = Phase::Backlogged;
+        }
+    }
+
+    /// Returns how the next body travels. An origin cannot pace what a client reads from the edge, so it
+    /// sends such a body itself.
+    fn get_body_mode(&self) -> Mode {
+        match self.transport.get_mode() {
+            Mode::Digest if self.outcomes.next_content.is_paced() => Mode::Passthrough,
+            mode => mode,
         }
     }
 
@@ -243,7 +253,7 @@ impl Established {
         response.check_listing_length();
         match self.admit_response(&mut request, &mut response, lookups, context) {
             Ok(permit) => {
-                if self.transport.get_mode() == Mode::Digest && request.method != "HEAD" {
+                if self.get_body_mode() == Mode::Digest && request.method != "HEAD" {
                     self.outcomes.next_content.granted_length =
                         replace_body_with_manifest(&mut response, context);
                     // A digest client reads no trailer. `splitkey proxy` writes its own.
@@ -293,7 +303,7 @@ impl Established {
         } else {
             &response.body
         };
-        if let (Body::Blob(blob, _), Mode::Digest) = (body, self.transport.get_mode())
+        if let (Body::Blob(blob, _), Mode::Digest) = (body, self.get_body_mode())
             && needs_saved_lease(*blob)
             && !context.environment.store.prepare_lease(*blob)
             && !(self.deferred_since)
@@ -326,7 +336,7 @@ impl Established {
             environment,
             now,
         } = context;
-        let (length, mode) = (body.get_length(), self.transport.get_mode());
+        let (length, mode) = (body.get_length(), self.get_body_mode());
         let stage = if self.transport.has_responded() {
             Stage::LaterRequest
         } else {
@@ -443,6 +453,10 @@ impl Established {
         permit: Option<BodyPermit>,
         context: &mut Context,
     ) {
+        let content = &mut self.outcomes.next_content;
+        // A refusal has replaced the content.
+        content.allowance.take_if(|_| !response.status.is_success());
+        let pacer = (content.allowance.clone()).filter(|allowance| allowance.is_paced());
         let open_response = self.record_start(request, &response, context);
         (self.progressed_at, self.deferred_since) = (context.now, None);
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
@@ -467,6 +481,10 @@ impl Established {
                 .prioritize_output(&mut context.environment.handle);
         }
         let origin_body = match (body, self.transport.get_stream()) {
+            (Body::Blob(blob, parts), Some(stream)) if pacer.is_some() => {
+                let pin = context.environment.store.pin(blob);
+                Some(OriginBody::from_splices(stream, pin, parts))
+            }
             (Body::Blob(blob, parts), Some(stream)) => {
                 for part in parts {
                     match part {
@@ -487,7 +505,7 @@ impl Established {
             (Body::None | Body::Text(_), _) => None,
         };
         if let Some(mut body) = origin_body {
-            body.is_last = !request.keep_alive;
+            (body.is_last, body.pacer) = (!request.keep_alive, pacer);
             self.phase = Phase::Sending(Box::new(body));
             return;
         }

@@ -200,8 +200,25 @@ impl Transport {
         length: u64,
         context: &mut Context,
     ) {
+        self.start_range(offset + length);
+        self.splice_slice(stream, pin, offset, length, context);
+    }
+
+    /// Announces a range of a blob that ends at `end_offset`, so that the edge fills it as one.
+    pub(super) fn start_range(&mut self, end_offset: u64) {
+        self.output.range_ends.push_back(end_offset);
+    }
+
+    /// Has the edge send the next part of the range that was started last.
+    pub(super) fn splice_slice(
+        &mut self,
+        stream: StreamId,
+        pin: BlobPin,
+        offset: u64,
+        length: u64,
+        context: &mut Context,
+    ) {
         self.output.lengths.queued += length;
-        self.output.range_ends.push_back(offset + length);
         context
             .environment
             .handle

@@ -55,6 +55,7 @@ pub struct Dependencies {
     pub http: HttpConfig,
     pub admission: Admission,
     pub access_log: AccessLog,
+    pub client_controls: crate::traffic::ClientControls,
     pub evidence: Evidence,
     pub store: BlobStore,
     pub sent_blobs: crate::fill::SentBlobs,

@@ -4,8 +4,10 @@ use std::{borrow::Cow, net::IpAddr};
 
 use serde::{Deserialize, Serialize};
 use splitkey_admin_api::traffic::TrafficKeys;
-use splitkey_http::Request;
+use splitkey_http::{Request, Response};
 use splitkey_tls::Mode;
+
+use super::Allowance;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Field {
@@ -30,15 +32,23 @@ pub(crate) struct RequestedContent {
     pub archive_length: usize,
     /// The length of the content that a manifest stands for.
     pub granted_length: Option<u64>,
+    /// Present if a rule limits the client.
+    pub allowance: Option<Box<Allowance>>,
 }
 
 impl RequestedContent {
-    pub fn new(request: &Request) -> Self {
+    /// Takes the path out of `response`.
+    #[inline]
+    pub fn new(response: &mut Response) -> Self {
         Self {
-            path: request.target.split('?').next().unwrap_or_default().into(),
-            archive_length: 0,
-            granted_length: None,
+            path: std::mem::take(&mut response.catalog_path),
+            ..Self::default()
         }
+    }
+
+    /// Whether the body must be sent in slices, at the client's rate.
+    pub fn is_paced(&self) -> bool {
+        (self.allowance.as_deref()).is_some_and(Allowance::is_paced)
     }
 }
 

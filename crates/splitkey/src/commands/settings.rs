@@ -1,6 +1,9 @@
 //! `splitkey settings`.
 
-use std::{io::Write, path::PathBuf};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use splitkey_admin_api::settings::{GetSettings, SetSettings};
@@ -20,14 +23,19 @@ pub struct Arguments {
     file: Option<PathBuf>,
 }
 
+/// A failed `splitkey settings >FILE` leaves an empty file, and no history has the old text.
+pub(super) fn read_replacement_file(file: &Path, subject: &str) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(file)?;
+    ensure!(
+        !text.trim_start_matches(BYTE_ORDER_MARK).trim().is_empty(),
+        "the file is empty; to remove all {subject}, give a file that has only a # comment"
+    );
+    Ok(text)
+}
+
 pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
     let read_settings = |file: &PathBuf| -> anyhow::Result<String> {
-        let text = std::fs::read_to_string(file)?;
-        // A failed `splitkey settings >FILE` leaves an empty file, and no history has the old settings.
-        ensure!(
-            !text.trim_start_matches(BYTE_ORDER_MARK).trim().is_empty(),
-            "the file is empty; to remove all settings, give a file that has only a # comment"
-        );
+        let text = read_replacement_file(file, "settings")?;
         Settings::parse(&text)?;
         Ok(text)
     };
@@ -42,13 +50,7 @@ pub async fn run(Arguments { admin, file }: Arguments) -> anyhow::Result<()> {
             .await?;
         print_outcome!("Replaced the settings. Every later response uses them.");
     } else {
-        let session = admin.open_session().await;
-        let client = &session.client;
-        let text = session
-            .run_with_failover(|origin| async move {
-                Ok(client.invoke(GetSettings, origin, &()).await?)
-            })
-            .await?;
+        let text = admin.query(|| GetSettings, &()).await?;
         std::io::stdout().write_all(text.as_bytes())?;
         std::io::stdout().flush()?;
     }

@@ -212,6 +212,14 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
     }
 
+    pub(super) fn close_blocked_clients(&mut self, list: &splitkey_network::BlockList) {
+        let connections = (self.connections.iter())
+            .filter(|(_, connection)| list.contains(connection.address.ip()));
+        for index in Vec::from_iter(connections.map(|(index, _)| index)) {
+            self.close_connection(index, Outcome::Blocked);
+        }
+    }
+
     fn handle_frame(
         &mut self,
         link_index: usize,

@@ -4,14 +4,14 @@ use std::{mem, net::SocketAddr, time::Instant};
 
 use slotmap::Key;
 use splitkey_link::frame::{
-    Attach, ConnectionId, EdgeFrame, LINK_ID, OriginFrame, PACKING_PING_FLAG, PADDING_PING_FLAG,
-    ReadTime, is_outdated_ping,
+    Attach, CloseReason, ConnectionId, EdgeFrame, LINK_ID, OriginFrame, PACKING_PING_FLAG,
+    PADDING_PING_FLAG, ReadTime, is_outdated_ping,
 };
 
 use super::{Engine, LinkIndex};
 use crate::{
     admission::Work,
-    connection::{Connection, Ending},
+    connection::{Connection, Ending, count_error},
     metrics::{METRICS, SentKind},
     relay::{DRAIN_NOTICE_PERIOD, DRAIN_REQUEST_TIMEOUT, epoch::InputEpoch, link::LinkError},
 };
@@ -145,6 +145,16 @@ impl Engine {
             && now >= *(self.last_admission_time).get_or_insert(now + DRAIN_NOTICE_PERIOD)
         {
             link.peer.output.push_refusal(id);
+            return Ok(());
+        }
+        // A refusal would make the edge try another origin, and hold back the client's neighbours.
+        if (self.environment.client_controls.block_list.load()).contains(client_address.ip()) {
+            count_error("blocked");
+            (link.peer.output).push(
+                SentKind::Control,
+                id,
+                OriginFrame::Close(CloseReason::Aborted),
+            );
             return Ok(());
         }
         let client = link.peer.share.get_client_share(client_address.ip());

@@ -4,6 +4,7 @@ mod input;
 
 use std::{
     mem,
+    sync::Arc,
     task::Waker,
     time::{Duration, Instant, SystemTime},
 };
@@ -16,6 +17,7 @@ use splitkey_link::{
     PeerIdentity,
     frame::{ConnectionId, LINK_ID, OriginFrame, OriginLoad, ReadTime, SUCCESSOR_PONG},
 };
+use splitkey_network::BlockList;
 use splitkey_tagging::Source;
 
 use super::{
@@ -31,7 +33,7 @@ use crate::{
     admission::{Admission, EdgeIndex, Queue, Stage, count_items_ahead},
     connection::{
         Connection, Context, Ending, Environment, Established, InputOffset, LookupRequest, Peer,
-        ServedBlobs, Transition, WorkerAction,
+        ServedBlobs, Transition, WorkerAction, abort,
     },
     metrics::{METRICS, SentKind, add_link_overhead},
 };
@@ -66,6 +68,8 @@ pub struct Engine {
     last_admission_time: Option<Instant>,
     /// Of the latest barrier's state.
     takedown_version: u64,
+    /// The list against which the open connections have been checked.
+    checked_block_list: Arc<BlockList>,
     loss_reports: tokio::sync::broadcast::Receiver<splitkey_store::BlobRef>,
     links: Slab<Link>,
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
@@ -110,6 +114,8 @@ impl Engine {
                 handle: dependencies.tagging.create_handle(waker),
                 token_signer: dependencies.token_signer.clone(),
                 log: LogBuffer::new(&dependencies.access_log),
+                client_controls: dependencies.client_controls.clone(),
+                rule_cache: Default::default(),
                 evidence: dependencies.evidence.clone(),
                 response_counts: Default::default(),
                 served_blobs: ServedBlobs::new(),
@@ -128,6 +134,7 @@ impl Engine {
             admission: dependencies.admission.clone(),
             last_admission_time: None,
             takedown_version: 0,
+            checked_block_list: dependencies.client_controls.block_list.load_full(),
             loss_reports: dependencies.store.subscribe_to_losses(),
             links: Slab::new(),
             connections: SlotMap::with_key(),
@@ -549,10 +556,18 @@ impl Engine {
         }
         self.tick_at = now + TICK_INTERVAL;
         self.measure_demand(now);
+        let block_list = self.environment.client_controls.block_list.load_full();
+        let has_new_blocks = !Arc::ptr_eq(
+            &mem::replace(&mut self.checked_block_list, block_list.clone()),
+            &block_list,
+        );
         let mut buffered_lengths = vec![0; self.links.capacity()];
         for key in self.connections.keys().collect::<Vec<_>>() {
             let index = self.connections[key].0;
             self.update(key, now, |connection, context| {
+                if has_new_blocks && block_list.contains(connection.get_client_address()) {
+                    return abort("blocked");
+                }
                 connection.handle_tick(context)?;
                 buffered_lengths[index] += connection.get_buffered_length();
                 Ok(())

@@ -1,0 +1,108 @@
+//! Applies the site's rules for clients to a request whose response has been selected.
+
+use std::sync::Arc;
+
+use http::StatusCode;
+use splitkey_admin_api::rules::{Action, Rule, Rules};
+use splitkey_catalog::state::CatalogState;
+use splitkey_http::{Body, Request, Response};
+
+use super::{Context, Established};
+use crate::{
+    metrics::METRICS,
+    traffic::{Allowance, Excess, LimitedClient},
+};
+
+/// A worker's copy of the catalog's rules.
+#[derive(Default)]
+pub(crate) struct RuleCache {
+    text: Arc<str>,
+    rules: Rules,
+}
+
+impl RuleCache {
+    #[inline]
+    fn update_rules(&mut self, state: &CatalogState) {
+        if !Arc::ptr_eq(&self.text, state.get_client_rules()) {
+            self.text = state.get_client_rules().clone();
+            match Rules::parse(&self.text) {
+                Ok(rules) => self.rules = rules,
+                Err(error) => {
+                    tracing::error!("this release cannot parse the site's new rules: {error:#}")
+                }
+            }
+        }
+    }
+}
+
+impl Established {
+    /// Replaces `response` if a rule refuses it, or sets the allowance of the next response.
+    #[inline]
+    pub(super) fn apply_rules(
+        &mut self,
+        request: &Request,
+        response: &mut Response,
+        state: &CatalogState,
+        context: &mut Context,
+    ) {
+        context.environment.rule_cache.update_rules(state);
+        let (environment, content) = (&*context.environment, &mut self.outcomes.next_content);
+        let user_agent = request.user_agent.unwrap_or_default();
+        let Some(rule) = (environment.rule_cache.rules).find_rule(
+            self.client_address,
+            user_agent,
+            &content.path,
+        ) else {
+            return;
+        };
+        // A refused probe would take its edge out of DNS.
+        if (request.probe_token).is_some_and(|token| environment.evidence.is_probe_token(token)) {
+            return;
+        }
+        let (limit, body_length) = match (rule.action, &response.body) {
+            (Action::Deny, _) => {
+                *response = create_refusal(
+                    rule,
+                    StatusCode::FORBIDDEN,
+                    "denied",
+                    "The site denies this request.",
+                );
+                return;
+            }
+            (Action::Allow, _) | (_, Body::None | Body::Text(_)) => return,
+            _ if request.method == "HEAD" => return,
+            (Action::Limit(limit), Body::Listing(_)) => (limit, None),
+            (Action::Limit(limit), body @ Body::Blob(..)) => (limit, Some(body.get_length())),
+        };
+        let client = LimitedClient {
+            rule: &rule.name,
+            limit,
+            edge: &context.peer.identity.name,
+            address: self.client_address,
+        };
+        let usage = &environment.client_controls.usage;
+        match Allowance::new(usage, client, body_length, context.now) {
+            Ok(allowance) => content.allowance = Some(Box::new(allowance)),
+            // After a 429, clients would wait for `Retry-After`, which can be a day away.
+            Err(Excess::Quota) => {
+                let reason = "The daily quota is used up until 00:00 UTC.";
+                *response = create_refusal(rule, StatusCode::FORBIDDEN, "quota", reason);
+            }
+            Err(Excess::Rate { retry_seconds }) => {
+                let reason = "Too many downloads share this client's rate limit.";
+                *response = create_refusal(rule, StatusCode::TOO_MANY_REQUESTS, "rate", reason);
+                response.add_field("Retry-After", &[retry_seconds.to_string().as_bytes()]);
+            }
+        }
+    }
+}
+
+/// The body has `reason`, and then the rule's message.
+fn create_refusal(rule: &Rule, status: StatusCode, cause: &str, reason: &str) -> Response {
+    (METRICS
+        .rule_refusals
+        .with_label_values(&[&*rule.name, cause]))
+    .inc();
+    let lines = std::iter::once(reason).chain(rule.message.as_deref());
+    Response::with_message(status, &Vec::from_iter(lines).join("\n"))
+}
