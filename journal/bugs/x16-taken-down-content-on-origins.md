@@ -14,4 +14,8 @@ For an edge that keeps it by reading, see [X15](x15-replication-permits-fill.md)
 
 **Cost.** The takedown comes before a download: one whose origin process was replaced and has exited is cut if its edge lacks the rest.
 
-**Tests.** `X16`.
+**Tests.** `scripts/test-regressions X16`. The case of the renewals once timed out on a busy machine, and was not in CI. It then moved the
+origin's clocks with libfaketime, which takes a mutex and reads a file in every `clock_gettime`, and whose deadlock its docstring already named.
+184 further runs, 160 of them 20 at a time on four cores, did not repeat the timeout, so that cause is not confirmed.
+The case now uses the tests' own clock library, which takes no lock and also corrects the deadlines of timed waits. It reports the deletion after
+60.5 minutes, after 5.5 with `--control`, and none within 90 on release 0.2.0.
