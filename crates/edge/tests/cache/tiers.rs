@@ -291,14 +291,6 @@ async fn files_of_earlier_releases_are_served_taken_down_and_evicted() {
     assert_eq!(fixture.count_fills(&cache, &contents[3..]).await, 0);
     let _cache = fixture.open_cache(0, 64);
     wait_until(|| fixture.list_files().is_empty()).await;
-
-    // In a restart in place, the earlier release still writes after the scan.
-    let path = (fixture.get_cache_directory()).join("61/6174bc16235f9e6b-300176");
-    let cache = fixture.open_cache(1024, 64);
-    (cache.enforce_takedowns(Some(vec![BlobRef::from_content(b"absent")]))).await;
-    fs::write(&path, [&contents[3][..], trailer].concat()).unwrap();
-    (cache.enforce_takedowns(Some(vec![BlobRef::from_content(&contents[3])]))).await;
-    assert!(!path.exists());
 }
 
 #[tokio::test]

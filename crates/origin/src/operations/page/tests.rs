@@ -4,6 +4,7 @@ use splitkey_admin_api::{
     cuts::{CutCounts, NetworkHash},
     evidence::{Counts, DnsState, EdgeEvidence, EvidenceReport, HistoryPoint},
     health::{CatchUpProgress, EdgeRefusals, HealthReport},
+    history::RateHistory,
     problems::ProblemKind,
     report::{CatalogSummary, EdgeStatistics, OriginReport, TrafficRates},
     status::{Reply, merge_replies},
@@ -117,6 +118,10 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
             refusals_per_second: f64::from(minute == 20),
             up_edge_count: (edge_count - minute / 40 * edge_count / 50) as f64,
         });
+        let mut rate_history = RateHistory::default();
+        for point in history.clone() {
+            rate_history.add_sample(&create_endpoint(index).name, 60.0, point);
+        }
         let report = OriginReport {
             version: "0.2.0".into(),
             catalog: Ok(CatalogSummary {
@@ -140,7 +145,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
             standing: Default::default(),
             origin: create_endpoint(index),
             health: Some(HealthReport::default()),
-            history: Default::default(),
+            history: rate_history,
             report: Ok(report),
             evidence: EvidenceReport {
                 edges: evidence,
@@ -188,7 +193,7 @@ fn unknown_region_stays_text() {
 fn disconnect_origins(replies: &mut [Reply]) {
     for reply in replies {
         (reply.report, reply.health) = (Err("Connection refused (os error 111)".into()), None);
-        reply.evidence = EvidenceReport::default();
+        (reply.evidence, reply.history) = Default::default();
     }
 }
 
