@@ -57,6 +57,7 @@ seen once) and T (faults of the tests).
 - [Regional barriers](regional-barriers.md)
 - [Leader failover and large catalogs](leader-failover.md)
 - [Rejoin and recovery](rejoin-and-recovery.md)
+- [Cluster identity](cluster-identity.md)
 - [Delayed administrative requests](request-order.md)
 - [Extending the replicated state during a rolling upgrade](catalog-format.md)
 

@@ -6,3 +6,5 @@
 - **Fix:** an origin that sees another cluster's quorum writes its last log ID to `catalog/other-cluster`. Only a disk whose log still ends there is left out.
 - **Cost:** a new file, and two more requests for the report of a damaged disk.
 - **Test:** `H134`, which fails without the fix.
+
+**Since then,** the [cluster identity](../cluster-identity.md) has replaced `catalog/other-cluster`.

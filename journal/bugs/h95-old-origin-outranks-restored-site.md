@@ -8,3 +8,5 @@
 - **Limit:** if the old disk returns while no quorum runs, nothing shows which history is later. The recovery refuses and names both sides (`--late`). So it does if that origin runs 0.3.0. Both sides mark their disks, so after the old one is emptied the site needs `recover --accept-data-loss`.
 - **Cost:** none.
 - **Test:** `H95`, which fails without the fix.
+
+**The remainder is closed by the [cluster identity](../cluster-identity.md).** The restored log has a later replacement epoch, so no quorum needs to have been seen. The rule above and its file are deleted.

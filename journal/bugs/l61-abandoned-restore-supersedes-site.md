@@ -8,3 +8,5 @@
 - **Rejected:** requiring that only one cluster has run without the other. A site that continues after one origin's death keeps that origin in its membership, so it would still have been superseded.
 - **Cost:** see H134.
 - **Test:** `L61`, which fails without the fix.
+
+**Since then,** the [cluster identity](../cluster-identity.md) has replaced this rule. Returning to the former disks after a restore has run needs `recover --accept-data-loss --replace-site`, because clients may have seen the restored history.

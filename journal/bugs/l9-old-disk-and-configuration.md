@@ -39,3 +39,8 @@ ignores it by closing the connection.
 `old_disk_and_configuration_wait_for_running_origins`, `added_origins_stop_one_that_has_recovered_alone` and
 `leader_stops_an_origin_that_has_recovered_behind_a_partition`. `scripts/test-regressions L9` has the remainder as an
 expected failure.
+
+## Closed at the edges
+
+The argument above holds for the origin, but an edge knows more: it has seen the membership with the added origins. It now stores that entry's log ID, and the lone origin refuses it
+([cluster identity](../cluster-identity.md)). The case `--alone` passes. An edge that never saw the addition, or has lost its disk, has only the origin's knowledge, and the argument then applies to it too.

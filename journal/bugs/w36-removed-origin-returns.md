@@ -13,3 +13,5 @@
 An edge gets the same messages in H48 and W38, so it must risk an outage or old content. It takes the outage.
 
 **Tests:** `W36`, `W37`, `W38` and `H48`.
+
+**Since then,** the [cluster identity](../cluster-identity.md) has replaced these rules and closed H48: `restore --replace-site` and `--rehearsal` give the edge different messages.

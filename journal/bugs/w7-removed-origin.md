@@ -36,3 +36,5 @@ load, and `--upgrade` reproduces it. The cost is one hash of the members for eac
 
 **What cannot be fixed.** To an edge that missed the removal, a rehearsal on half of the origins is a real restore, until it hears the
 site again. An edge that starts with such a rehearsal in its configuration follows the cluster that answers first.
+
+**Closed by the [cluster identity](../cluster-identity.md).** The rules above are deleted. The operator now states which restore is a rehearsal, and a rehearsal refuses every edge, also one that starts beside it.
