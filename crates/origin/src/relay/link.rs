@@ -53,6 +53,8 @@ pub enum LinkError {
     MemoryExceeded,
     #[error("the edge is revoked")]
     Revoked,
+    #[error(transparent)]
+    OtherCluster(#[from] splitkey_link::ClusterMismatch),
     #[error(
         "the edge runs a release before 0.4.0; {}",
         splitkey_link::UPGRADE_INSTRUCTION

@@ -192,7 +192,7 @@ impl Worker {
             {
                 self.engine.set_load(load);
             }
-            self.disconnect_revoked_edges();
+            self.disconnect_refused_edges();
             let early_barrier = self.read_links(system_time, now);
             let schedule = self.drive_barriers(early_barrier, &waker, now);
             self.drive_lookups(&waker, now);
@@ -350,7 +350,8 @@ impl Worker {
         self.active_links.retain(|other| *other != index);
     }
 
-    fn disconnect_revoked_edges(&mut self) {
+    /// A link may have been accepted before the catalog had loaded or caught up.
+    fn disconnect_refused_edges(&mut self) {
         if self.catalog_state.has_changed().unwrap_or(false)
             || self.revoked_keys.has_changed().unwrap_or(false)
         {
@@ -360,6 +361,10 @@ impl Worker {
                 let name = self.engine.get_edge_name(index);
                 if state.is_revoked(name) || self.revoked_keys.borrow().contains(name) {
                     self.remove_link(index, &LinkError::Revoked);
+                } else if let Err(mismatch) = (self.engine.get_expected_cluster(index))
+                    .check_identity(state.get_cluster_identity())
+                {
+                    self.remove_link(index, &mismatch.into());
                 }
             }
         }
@@ -504,7 +509,7 @@ impl Worker {
             self.engine.set_has_quorum(barrier.get_state().is_some());
             self.barriers.pop_front();
             (self.moderation).record_barrier_latency(now - self.barrier_start_time);
-            self.disconnect_revoked_edges();
+            self.disconnect_refused_edges();
             self.engine.complete_barrier(barrier, now);
         }
         schedule

@@ -222,6 +222,10 @@ impl Engine {
         &self.links[index].peer.identity.name
     }
 
+    pub(crate) fn get_expected_cluster(&self, index: LinkIndex) -> &splitkey_link::ExpectedCluster {
+        &self.links[index].peer.identity.expected_cluster
+    }
+
     pub(super) fn get_edge_index(&self, index: LinkIndex) -> EdgeIndex {
         self.links[index].get_edge_index()
     }
