@@ -15,6 +15,7 @@ pub mod pack;
 pub mod problems;
 pub mod publishing;
 pub mod report;
+pub mod roster;
 pub mod rules;
 pub mod settings;
 pub mod status;

@@ -26,6 +26,7 @@ use crate::{
     history::{GetRateHistory, RateHistory},
     problems::{Problem, ProblemKind, Severity, find_edge_problem, list_problems},
     report::{EdgeStatistics, GetReport, OriginReport},
+    roster::{Roster, UnconnectedEdge, fetch_roster},
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -70,6 +71,11 @@ pub struct SiteStatus {
     pub regions: Vec<RegionStatus>,
     /// Sorted by region, then by name.
     pub edges: Vec<EdgeStatus>,
+    /// Sorted by name. They are not among `edges`.
+    pub never_connected_edges: Vec<UnconnectedEdge>,
+    /// `None` without a quorum.
+    #[serde(skip)]
+    pub(crate) roster: Option<Roster>,
     pub revoked_edges: Vec<String>,
     /// The last hour, oldest first.
     pub history: Vec<HistoryPoint>,
@@ -296,7 +302,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
     };
-    let mut replies = join_all(origins.iter().cloned().map(fetch_report)).await;
+    let (mut replies, roster) = tokio::join!(
+        join_all(origins.iter().cloned().map(fetch_report)),
+        timeout(REPORT_TIMEOUT, fetch_roster(client, origins))
+    );
     let unlisted_members: BTreeMap<_, _> = (replies.iter().flat_map(|reply| &reply.report))
         .flat_map(|report| &report.cluster.members)
         .filter(|member| {
@@ -307,7 +316,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
         .map(|member| (member.endpoint.name.clone(), member.endpoint.clone()))
         .collect();
     replies.extend(join_all(unlisted_members.into_values().map(fetch_report)).await);
-    merge_replies(&replies, time)
+    let mut status = merge_replies(&replies, time);
+    status.roster = roster.ok().flatten();
+    status.update_unconnected_edges(BTreeMap::new());
+    status
 }
 
 pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
@@ -438,6 +450,8 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         total,
         regions,
         edges,
+        never_connected_edges: Vec::new(),
+        roster: None,
         revoked_edges,
         history: history.sum_origins(),
     };

@@ -117,6 +117,7 @@ impl SiteStatus {
             let text = format!("{prefixes}; publishes may change nothing there");
             notes.push(("Held prefixes", text));
         }
+        notes.extend(self.list_roster_notes());
         let single_nodes = match (self.origins.len(), self.edges.len()) {
             (1, 1) => Some("origin or edge"),
             (1, _) => Some("origin"),

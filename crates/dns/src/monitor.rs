@@ -1,6 +1,7 @@
 //! Learns the edges from the origins and probes each of their addresses.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -9,7 +10,10 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use splitkey_admin_api::evidence::{GetSteeringReport, SteeringReport};
+use splitkey_admin_api::{
+    evidence::{GetSteeringReport, SteeringReport},
+    roster::{EdgeWeights, GetEdgeWeights},
+};
 use splitkey_link::{
     AddressCache, Endpoint, Role,
     fleet::{EdgeStatus, FleetStatus, GetFleetStatus},
@@ -53,6 +57,8 @@ struct Reply {
     fleet: FleetStatus,
     /// Origins before release 0.4.0 send none.
     report: Option<SteeringReport>,
+    /// An origin of release 0.4.0 sends none.
+    weights: Option<Arc<EdgeWeights>>,
 }
 
 struct Target {
@@ -127,15 +133,17 @@ impl Monitor {
     async fn poll_origin(&self, client: &rpc::Client, origin: &Endpoint) {
         let mut has_failed = false;
         loop {
-            let (fleet, report) = tokio::join!(
+            let (fleet, report, weights) = tokio::join!(
                 timeout(POLL_TIMEOUT, client.invoke(GetFleetStatus, origin, &())),
-                timeout(POLL_TIMEOUT, client.invoke(GetSteeringReport, origin, &()))
+                timeout(POLL_TIMEOUT, client.invoke(GetSteeringReport, origin, &())),
+                timeout(POLL_TIMEOUT, client.invoke(GetEdgeWeights, origin, &()))
             );
             let result = fleet.map_err(anyhow::Error::from).and_then(|fleet| {
                 let reply = Reply {
                     time: Instant::now(),
                     fleet: fleet?,
                     report: report.ok().and_then(Result::ok),
+                    weights: weights.ok().and_then(Result::ok).map(Arc::new),
                 };
                 self.replies.lock().insert(origin.name.clone(), reply);
                 Ok(())
@@ -162,20 +170,29 @@ impl Monitor {
             && std::mem::replace(&mut *self.state.members.lock(), members).is_empty()
     }
 
-    /// Returns each edge as the origin with its newest heartbeat lists it.
+    /// Returns each edge as the origin with its newest heartbeat lists it. Among origins with current
+    /// heartbeats, one that may have missed a drain or its end comes last.
     fn merge_edges(&self) -> Vec<EdgeStatus> {
         let (replies, mut newest) = (self.replies.lock(), HashMap::new());
         for reply in replies.values() {
             let reply_age = reply.time.elapsed().as_secs_f64();
+            let version = reply.weights.as_ref().map(|weights| weights.version);
             for edge in &reply.fleet.edges {
                 let age = (edge.heartbeat_age_seconds + reply_age).max(FRESH_HEARTBEAT_SECONDS);
-                let entry = newest.entry(&edge.name).or_insert((age, edge));
-                if age < entry.0 {
-                    *entry = (age, edge);
+                let rank = (age, Reverse(version));
+                let entry = newest.entry(&edge.name).or_insert((rank, edge));
+                if rank < entry.0 {
+                    *entry = (rank, edge);
                 }
             }
         }
         newest.into_values().map(|(_, edge)| edge.clone()).collect()
+    }
+
+    fn find_newest_weights(&self) -> Option<Arc<EdgeWeights>> {
+        let replies = self.replies.lock();
+        let weights = replies.values().filter_map(|reply| reply.weights.clone());
+        weights.max_by_key(|weights| weights.version)
     }
 
     /// Tells whether the origins may be the cause of an address's resets. `silence_time` is when none
@@ -262,6 +279,7 @@ impl Monitor {
         let mut reported_addresses = HashMap::new();
         let mut silence_time = Instant::now();
         let mut outage = None;
+        let mut weights = Arc::default();
         let is_revoked = |name: &str| client.credentials().is_revoked(Role::Edge, name);
         loop {
             if self.update_members() {
@@ -281,6 +299,7 @@ impl Monitor {
             reported_addresses.retain(|name, _| origins.iter().any(|origin| origin.name == *name));
             let mut origin_addresses = HashSet::from_iter(self.origin_addresses.list_addresses());
             origin_addresses.extend(reported_addresses.values().flatten());
+            weights = self.find_newest_weights().unwrap_or(weights);
             let mut edges = self.merge_edges();
             edges.retain(|edge| !is_revoked(&edge.name));
             self.update_targets(edges, &origin_addresses);
@@ -303,7 +322,8 @@ impl Monitor {
                         edge.is_live |= (health.unreachable_time)
                             .is_none_or(|time| time <= outage.end_time + TABLE_INTERVAL);
                     }
-                    Candidate::new(&edge, *address, &health, verdict, is_refused)
+                    let weight = weights.get_weight(&edge.name);
+                    Candidate::new(&edge, weight, *address, &health, verdict, is_refused)
                 })
                 .collect();
             self.state.table.store(Arc::new(EdgeTable::new(candidates)));

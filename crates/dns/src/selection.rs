@@ -27,6 +27,7 @@ pub(crate) struct Candidate {
     region: String,
     address: IpAddr,
     port: u16,
+    weight: u16,
     /// Whether answers can hold this address.
     in_dns: bool,
     healthy: bool,
@@ -49,6 +50,7 @@ pub(crate) struct Candidate {
 impl Candidate {
     pub fn new(
         edge: &EdgeStatus,
+        weight: u16,
         address: SocketAddr,
         health: &Health,
         verdict: Verdict,
@@ -72,6 +74,7 @@ impl Candidate {
             region: edge.region.clone(),
             address: address.ip(),
             port: address.port(),
+            weight,
             in_dns: false,
             healthy: health.is_healthy(),
             has_usable_origin: health.has_usable_origin(),
@@ -110,11 +113,17 @@ impl Candidate {
     }
 }
 
+/// An edge that is in DNS, with its addresses of one family.
+struct ListedEdge {
+    weight: u16,
+    addresses: Vec<IpAddr>,
+}
+
 #[derive(Default)]
 pub(crate) struct EdgeTable {
     pub candidates: Vec<Candidate>,
-    /// The addresses of each edge in DNS, by region, for IPv4 and IPv6.
-    families: [BTreeMap<String, Vec<Vec<IpAddr>>>; 2],
+    /// By region, for IPv4 and IPv6.
+    families: [BTreeMap<String, Vec<ListedEdge>>; 2],
 }
 
 impl EdgeTable {
@@ -175,7 +184,10 @@ impl EdgeTable {
                 family.iter_mut().for_each(|edge| edge.in_dns = true);
                 for addresses in family.chunk_by(|left, right| left.name == right.name) {
                     let edges = regions.entry(addresses[0].region.clone()).or_default();
-                    edges.push(addresses.iter().map(|edge| edge.address).collect());
+                    edges.push(ListedEdge {
+                        weight: addresses[0].weight,
+                        addresses: addresses.iter().map(|edge| edge.address).collect(),
+                    });
                 }
             }
             regions
@@ -248,23 +260,39 @@ impl EdgeTable {
         regions.sort_by(|left, right| left.0.total_cmp(&right.0));
         let mut answer = Vec::new();
         for group in regions.chunk_by(|left, right| left.0 == right.0) {
-            let edges: Vec<_> = group.iter().flat_map(|(_, edges)| *edges).collect();
+            let mut edges: Vec<_> = group.iter().flat_map(|(_, edges)| *edges).collect();
+            let edge_count = edges.len();
+            retain_by_weight(&mut edges);
             let count = if answer.is_empty() {
                 MAX_ANSWER_SIZE
             } else {
                 MIN_ANSWER_SIZE - answer.len()
             };
-            for addresses in edges.sample(&mut rand::rng(), count) {
+            for ListedEdge { addresses, .. } in edges.sample(&mut rand::rng(), count) {
                 let address = addresses[rand::random_range(..addresses.len())];
                 if !answer.contains(&address) {
                     answer.push(address);
                 }
             }
-            if answer.len() >= MIN_ANSWER_SIZE {
+            // A farther edge must not take the share that the weights have denied to a nearer one.
+            if answer.len() >= MIN_ANSWER_SIZE || edges.len() < edge_count {
                 break;
             }
         }
         answer
+    }
+}
+
+/// Keeps a random subset, such that a uniform choice from it picks each edge in proportion to its
+/// weight. The order of an answer cannot do that, because resolvers shuffle it. Equal weights keep
+/// every edge.
+///
+/// A threshold that `n` edges reach is drawn with probability `n / total weight`. So each of an edge's
+/// `weight` thresholds gives it `1 / total weight` of the clients.
+fn retain_by_weight(edges: &mut Vec<&ListedEdge>) {
+    if let Ok(edge) = edges.choose_weighted(&mut rand::rng(), |edge| u64::from(edge.weight)) {
+        let threshold = rand::random_range(1..=edge.weight);
+        edges.retain(|edge| edge.weight >= threshold);
     }
 }
 
@@ -281,6 +309,7 @@ mod tests {
                 region: (index / 2).to_string(),
                 address: [192, 0, 2, index].into(),
                 port: 443,
+                weight: 100,
                 in_dns: false,
                 healthy: true,
                 has_usable_origin: true,
@@ -313,6 +342,32 @@ mod tests {
         };
         assert_eq!(select_ipv4_edges(true), [0]);
         assert!(select_ipv4_edges(false).is_empty());
+    }
+
+    #[test]
+    fn clients_that_pick_any_address_of_an_answer_follow_the_weights() {
+        const ANSWER_COUNT: u32 = 40_000;
+        // A weight of 0 leaves the edge in a farther region.
+        for weights in [[300, 100, 0, 0, 0, 0], [400, 400, 100, 100, 100, 25]] {
+            let mut shares = [0.0; 6];
+            for _ in 0..ANSWER_COUNT {
+                let answer = select_edges(|index, edge| {
+                    let weight = weights[usize::from(index)];
+                    if weight > 0 {
+                        (edge.region, edge.weight) = ("0".into(), weight);
+                    }
+                });
+                for &index in &answer {
+                    shares[usize::from(index)] += 1.0 / answer.len() as f64 / ANSWER_COUNT as f64;
+                }
+            }
+            let total_weight = f64::from(weights.iter().sum::<u16>());
+            for (share, weight) in shares.into_iter().zip(weights) {
+                // This is over eight standard deviations.
+                let error = share - f64::from(weight) / total_weight;
+                assert!(error.abs() < 0.012, "{shares:?} for {weights:?}");
+            }
+        }
     }
 
     #[test]

@@ -30,7 +30,6 @@ const MAX_ADDRESS_COUNT: usize = 16_384;
 pub struct NodeListener {
     listener: Listener,
     credentials: Credentials,
-    join_server: Option<JoinServer>,
 }
 
 impl NodeListener {
@@ -38,14 +37,7 @@ impl NodeListener {
         Self {
             listener,
             credentials,
-            join_server: None,
         }
-    }
-
-    /// Lets clients without a certificate reach `server`.
-    pub fn with_join_server(mut self, server: JoinServer) -> Self {
-        self.join_server = Some(server);
-        self
     }
 
     /// For a process that has no successor. Must be called on a tokio runtime.
@@ -77,7 +69,7 @@ impl NodeListener {
         };
         let server = Arc::new(Server {
             credentials: self.credentials,
-            join_server: self.join_server,
+            join_server: routes.join_server.clone(),
             rpc: Arc::new(RpcServer::new(routes, is_revoked)),
             handle_stream: Box::new(handle_stream),
         });
@@ -112,7 +104,7 @@ impl NodeListener {
 
 struct Server {
     credentials: Credentials,
-    join_server: Option<JoinServer>,
+    join_server: Option<Arc<JoinServer>>,
     rpc: Arc<RpcServer>,
     handle_stream: Box<dyn Fn(Protocol, PeerIdentity, ServerStream) + Send + Sync>,
 }

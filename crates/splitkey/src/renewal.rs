@@ -83,7 +83,7 @@ async fn renew_certificate(
 }
 
 /// Replaces the first certificate of `files.certificate`, which may be a symlink and may also hold the key.
-fn replace_certificate(files: &CredentialFiles, certificate: &str) -> anyhow::Result<()> {
+pub fn replace_certificate(files: &CredentialFiles, certificate: &str) -> anyhow::Result<()> {
     let [path, key_path] = [&files.certificate, &files.private_key]
         .map(|path| path.canonicalize().unwrap_or_else(|_| path.clone()));
     let text = read_pem(&path).unwrap_or_default();

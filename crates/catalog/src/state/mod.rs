@@ -44,6 +44,7 @@ pub use quota::Quota;
 use records::Records;
 pub use records::{
     ExtensionCommand,
+    edge_roster::{DEFAULT_EDGE_WEIGHT, EDGE_WEIGHT_RANGE, EdgeRoster, Invitation, RosterCommand},
     history_usage::HistoryUsage,
     read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups},
     request_order::OrderedCommand,

@@ -18,6 +18,7 @@ use crate::{
         self, SEGMENT_ROUTE, SegmentRequest, SegmentResponse, distance::PADDING_ROUTE,
         message::SegmentHandler,
     },
+    join::JoinServer,
 };
 
 /// Stands for the caller's role at the start of a path: `/origin`, `/edge`, `/admin` or `/steering`.
@@ -114,6 +115,7 @@ pub struct Routes {
     pub(super) router: Router,
     pub(super) segment_handler: Option<SegmentHandler>,
     pub(super) write_limiter: Option<Arc<dyn fill::WriteLimiter>>,
+    pub(crate) join_server: Option<Arc<JoinServer>>,
     pub(super) declarations: Vec<Route>,
 }
 
@@ -163,6 +165,12 @@ impl Routes {
         self
     }
 
+    /// Lets clients without a certificate reach `server`, and nothing else.
+    pub fn set_join_server(mut self, server: JoinServer) -> Self {
+        self.join_server = Some(server.into());
+        self
+    }
+
     /// Makes the listener answer [`PADDING_ROUTE`].
     pub fn allow_padding(mut self) -> Self {
         self.declarations.push(PADDING_ROUTE);
@@ -173,6 +181,7 @@ impl Routes {
         self.router = self.router.merge(other.router);
         self.segment_handler = self.segment_handler.or(other.segment_handler);
         self.write_limiter = self.write_limiter.or(other.write_limiter);
+        self.join_server = self.join_server.or(other.join_server);
         self.declarations.extend(other.declarations);
         self
     }

@@ -1,6 +1,8 @@
-//! This origin's view of the edges. It is soft state, rebuilt from heartbeats after a restart.
+//! This origin's view of the edges. The registry is soft state, rebuilt from heartbeats after a restart;
+//! the roster is in the catalog.
 
 mod registry;
+mod roster;
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -73,6 +75,7 @@ impl Fleet {
                 );
             }
         });
+        splitkey_link::spawn_supervised(roster::record_connections(fleet.clone()));
         fleet
     }
 
@@ -81,7 +84,7 @@ impl Fleet {
         let (heartbeat_fleet, placement_fleet, fleet) = (self.clone(), self.clone(), self.clone());
         let (state, poll_admission) = (self.state.clone(), admission.clone());
         let catalog = self.catalog.clone();
-        Routes::default()
+        roster::create_routes(self.catalog.clone())
             .add_rpc(PollRevocations, async move |peer, known_version| {
                 let change = wait_for_revocations(state.clone(), known_version);
                 let reply = tokio::time::timeout(PollRevocations::MAX_WAIT, change)
@@ -164,6 +167,9 @@ async fn handle_heartbeat(
     mut heartbeat: Heartbeat,
 ) -> Result<HeartbeatReply, Rejection> {
     heartbeat.placement = fleet.bind_placement(edge, heartbeat.placement).await?;
+    // The site's drain counts like the edge's own, so DNS servers and peers avoid the edge, whatever it says.
+    heartbeat.load.is_draining |=
+        (fleet.state.borrow().find_edge_record(&edge.name)).is_some_and(|edge| edge.is_drained);
     // An edge serves its peers after its first snapshot, which must have every revocation.
     if heartbeat.cursor == Some(Cursor::default()) {
         (fleet.catalog.read_barrier().await).map_err(reject_as_unavailable)?;

@@ -179,6 +179,10 @@ impl Registry {
         }
     }
 
+    pub(super) fn list_names(&self) -> Vec<String> {
+        self.edges.keys().cloned().collect()
+    }
+
     pub(super) fn get_status(&self, now: Instant) -> FleetStatus {
         let edges = self.edges.iter().map(|(name, edge)| {
             let age = now - edge.heartbeat_time;

@@ -1,4 +1,7 @@
-//! Renews a peer's certificate with the same role, name, key, lifetime and grant.
+//! Renews a peer's certificate with the same role, name, key, lifetime and grant, and issues an
+//! edge's first one for a join token.
+
+mod join;
 
 use std::{path::PathBuf, sync::Arc, time::SystemTime};
 
@@ -6,18 +9,24 @@ use anyhow::Context;
 use http::StatusCode;
 use splitkey_admin_api::credentials::RenewCertificate;
 use splitkey_catalog::Catalog;
-use splitkey_link::{Authority, PeerIdentity, read_pem, rpc::Routes};
+use splitkey_link::{Authority, PeerIdentity, join::JoinServer, read_pem, rpc::Routes};
 
 use super::{Rejection, reject_as_unavailable};
 use crate::config::OriginConfig;
 
-struct Renewer {
+struct Issuer {
     ca_certificate: PathBuf,
     ca_private_key: Option<PathBuf>,
     catalog: Catalog,
+    /// Limits the log entries that concurrent requests with one join token can cause.
+    claim_lock: tokio::sync::Mutex<()>,
 }
 
-impl Renewer {
+impl Issuer {
+    fn require_authority(&self) -> anyhow::Result<Authority> {
+        (self.load_authority()?).context("this origin has no `ca_private_key`")
+    }
+
     /// Reads the files each time, because a rotation replaces them.
     fn load_authority(&self) -> anyhow::Result<Option<Authority>> {
         let load = |path| Authority::from_pem(&read_pem(&self.ca_certificate)?, &read_pem(path)?);
@@ -26,20 +35,22 @@ impl Renewer {
 }
 
 pub fn create_renewal_routes(config: &OriginConfig, catalog: Catalog) -> anyhow::Result<Routes> {
-    let renewer = Arc::new(Renewer {
+    let issuer = Arc::new(Issuer {
         ca_certificate: config.credentials.ca_certificate.clone(),
         ca_private_key: config.ca_private_key.clone(),
         catalog,
+        claim_lock: Default::default(),
     });
-    renewer.load_authority()?;
-    Ok(Routes::default().add_rpc(RenewCertificate, |peer, ()| {
-        renew_certificate(renewer, peer)
-    }))
+    issuer.load_authority()?;
+    let join_issuer = issuer.clone();
+    let join_server = JoinServer::new(move |request| join_issuer.clone().redeem_token(request));
+    Ok(Routes::default()
+        .set_join_server(join_server)
+        .add_rpc(RenewCertificate, |peer, ()| renew_certificate(issuer, peer)))
 }
 
-async fn renew_certificate(renewer: Arc<Renewer>, peer: PeerIdentity) -> Result<String, Rejection> {
-    let authority = (renewer.load_authority().map_err(reject_as_unavailable)?)
-        .ok_or_else(|| reject_as_unavailable("this origin has no `ca_private_key`"))?;
+async fn renew_certificate(issuer: Arc<Issuer>, peer: PeerIdentity) -> Result<String, Rejection> {
+    let authority = issuer.require_authority().map_err(reject_as_unavailable)?;
     // Otherwise a certificate made with a leaked CA key would survive the rotation.
     if !authority.has_issued(&peer) {
         return Err(reject_as_unavailable(
@@ -47,7 +58,7 @@ async fn renew_certificate(renewer: Arc<Renewer>, peer: PeerIdentity) -> Result<
         ));
     }
     // The listener checked the expiry at the handshake only, and revocation against a possibly stale state.
-    let state = renewer
+    let state = issuer
         .catalog
         .read_barrier()
         .await

@@ -6,14 +6,38 @@ use anyhow::Context;
 use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
 use splitkey_link::{Credentials, Endpoint, Listeners, Placement, Role, validate_name};
 
+use super::edge_join;
 use crate::{
     config::{
         ConfigFile, DELAY_RANGE, DURATION_RANGE, TIMEOUT_RANGE, get_credential_paths_mut,
         validate_address, validate_durations, validate_limit, validate_memory_size,
         validate_origins,
     },
-    daemon::{CommonKeys, Daemon, HandoverOrder, preflight},
+    daemon::{self, CommonKeys, Daemon, HandoverOrder, preflight},
 };
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[group(id = "edge")]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    daemon: Option<daemon::Arguments>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create an edge's key and configuration on its own machine, and obtain its certificate with a token
+    Join(edge_join::Arguments),
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.action {
+        Some(Action::Join(arguments)) => edge_join::run(arguments).await,
+        None => daemon::run::<EdgeNode>(arguments.daemon.context("pass --config")?).await,
+    }
+}
 
 impl ConfigFile for EdgeConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {

@@ -8,6 +8,7 @@ pub(crate) mod dev;
 mod dns;
 mod doctor;
 mod edge;
+mod edge_join;
 mod edges;
 mod enroll;
 mod export;
@@ -32,7 +33,6 @@ mod stats;
 mod status;
 mod takedown;
 
-use splitkey_edge::node::EdgeNode;
 use splitkey_origin::node::OriginNode;
 
 use crate::daemon;
@@ -45,7 +45,7 @@ pub enum Command {
     Init(init::Arguments),
     /// Create the credential and configuration of an edge or another node
     Enroll(enroll::Arguments),
-    /// Change an enrolled edge's region or addresses
+    /// List, invite, drain, weight and move edges
     #[command(subcommand)]
     Edges(edges::Action),
     /// Replace the cluster CA in three steps, without an outage
@@ -62,8 +62,8 @@ pub enum Command {
     Doctor(doctor::Arguments),
     /// Run an origin in the foreground
     Origin(daemon::Arguments),
-    /// Run an edge in the foreground
-    Edge(daemon::Arguments),
+    /// Run an edge in the foreground, or join a site as one
+    Edge(edge::Arguments),
     /// Have a node on this machine reload its certificates, and report the outcome
     Reload(control::Arguments),
     /// Replace an edge or origin on this machine with a new process, without closing its ports
@@ -125,7 +125,7 @@ impl Command {
             Self::Top(arguments) => stats::run_top(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Origin(arguments) => daemon::run::<OriginNode>(arguments).await,
-            Self::Edge(arguments) => daemon::run::<EdgeNode>(arguments).await,
+            Self::Edge(arguments) => edge::run(arguments).await,
             Self::Reload(arguments) => control::run(arguments, daemon::Request::Reload).await,
             Self::Restart(arguments) => control::run(arguments, daemon::Request::Restart).await,
             Self::Publish(arguments) => publish::run(arguments).await,

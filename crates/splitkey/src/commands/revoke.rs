@@ -117,7 +117,7 @@ async fn find_roles(admin: &Admin, config_file: &Path, name: &str) -> anyhow::Re
         enrolled_keys.contains(&key)
             || status.revoked_edges.contains(&key)
             || match role {
-                Role::Edge => status.edges.iter().any(|edge| edge.name == name),
+                Role::Edge => status.list_edge_names().contains(name),
                 Role::Origin => status
                     .origins
                     .iter()

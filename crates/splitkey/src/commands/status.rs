@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::ensure;
 use splitkey_admin_api::{
-    status::{EdgeStatus, OriginStatus, RegionStatus, SiteStatus, collect_status},
+    status::{EdgeStatus, OriginStatus, RegionStatus, SiteStatus},
     summary::ProblemGroup,
     view::{Cell, Row},
 };
@@ -26,7 +26,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let admin = Admin::load(&arguments.admin.config).await?;
     splitkey_link::resolve_all_endpoints(&admin.origins).await;
-    let status = collect_status(&admin.rpc, &admin.origins).await;
+    let status = super::edges::collect_fleet_status(&admin, &arguments.admin.config).await;
     let text = match arguments.json {
         true => serde_json::to_string_pretty(&status)? + "\n",
         false => format_status(&status),

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 pub use arguments::{PlacementArguments, RoleArgument};
-pub use previous::PreviousEnrollment;
+pub use previous::{PreviousEnrollment, list_enrolled_edges};
 use splitkey_link::{Authority, Endpoint, Grant, Placement, Role, validate_name};
 
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
 };
 
 pub const ADMIN_CONFIG_FILE: &str = "admin.toml";
+pub const EDGE_CONFIG_FILE: &str = "edge.toml";
 pub const ORIGIN_LINK_PORT: u16 = 7400;
 pub const EDGE_LINK_PORT: u16 = 7401;
 
@@ -58,30 +59,7 @@ impl Enrollment {
         name: &str,
         placement: Placement,
     ) -> anyhow::Result<()> {
-        let Placement {
-            region,
-            link_address,
-            public_addresses,
-        } = &placement;
-        // An IPv6 listener accepts IPv4 clients too, and IPv6 addresses sort last.
-        let listened_address = public_addresses
-            .iter()
-            .max()
-            .context("an edge needs --address")?;
-        let public_addresses: Vec<_> = public_addresses.iter().map(SocketAddr::to_string).collect();
-        let values = [
-            ("region", region.into()),
-            (
-                "https_address",
-                get_listening_address(&listened_address.to_string())?,
-            ),
-            (
-                "public_addresses",
-                toml::Value::from(public_addresses).to_string(),
-            ),
-            ("link_address", get_listening_address(link_address)?),
-            ("advertised_link_address", link_address.clone()),
-        ];
+        let values = list_edge_values(&placement)?;
         self.write_node(
             directory,
             Role::Edge,
@@ -100,44 +78,90 @@ impl Enrollment {
         grant: &Grant,
         values: &[(&str, String)],
     ) -> anyhow::Result<()> {
-        let (file_name, template) = match role {
-            Role::Origin => ("origin.toml", include_str!("templates/origin.toml")),
-            Role::Edge => ("edge.toml", include_str!("templates/edge.toml")),
-            Role::Admin | Role::Publisher => {
-                (ADMIN_CONFIG_FILE, include_str!("templates/admin.toml"))
-            }
-            Role::Steering => ("dns.toml", include_str!("templates/dns.toml")),
-        };
-        let credentials = issuance::write_credential(
-            directory,
-            &self.authority,
-            role,
-            name,
-            self.lifetime,
-            grant,
-        )?;
-        let origins = (self.origins.iter()).map(|Endpoint { name, address }| {
-            format!("  {{ name = \"{name}\", address = \"{address}\" }},\n")
-        });
-        let common_values = [
-            (
-                "cluster",
-                include_str!("templates/cluster.toml").trim_end().into(),
-            ),
-            ("name", name.into()),
-            ("origins", origins.collect()),
-            ("credentials", toml::to_string(&credentials)?),
-        ];
-        let text = (common_values.iter().chain(values))
-            .fold(template.to_owned(), |text, (key, value)| {
-                text.replace(&format!("{{{key}}}"), value)
-            });
-        write_file_durably(
-            &directory.join(file_name),
-            text.trim_end().to_owned() + "\n",
-            PUBLIC_MODE,
-        )
+        issuance::write_credential(directory, &self.authority, role, name, self.lifetime, grant)?;
+        write_config(directory, role, name, &self.origins, values)
     }
+}
+
+pub fn write_edge_config(
+    directory: &Path,
+    name: &str,
+    origins: &[Endpoint],
+    placement: &Placement,
+) -> anyhow::Result<()> {
+    write_config(
+        directory,
+        Role::Edge,
+        name,
+        origins,
+        &list_edge_values(placement)?,
+    )
+}
+
+fn list_edge_values(placement: &Placement) -> anyhow::Result<[(&'static str, String); 5]> {
+    let Placement {
+        region,
+        link_address,
+        public_addresses,
+    } = placement;
+    // An IPv6 listener accepts IPv4 clients too, and IPv6 addresses sort last.
+    let listened_address = public_addresses
+        .iter()
+        .max()
+        .context("an edge needs --address")?;
+    let public_addresses: Vec<_> = public_addresses.iter().map(SocketAddr::to_string).collect();
+    Ok([
+        ("region", region.into()),
+        (
+            "https_address",
+            get_listening_address(&listened_address.to_string())?,
+        ),
+        (
+            "public_addresses",
+            toml::Value::from(public_addresses).to_string(),
+        ),
+        ("link_address", get_listening_address(link_address)?),
+        ("advertised_link_address", link_address.clone()),
+    ])
+}
+
+fn write_config(
+    directory: &Path,
+    role: Role,
+    name: &str,
+    origins: &[Endpoint],
+    values: &[(&str, String)],
+) -> anyhow::Result<()> {
+    let (file_name, template) = match role {
+        Role::Origin => ("origin.toml", include_str!("templates/origin.toml")),
+        Role::Edge => (EDGE_CONFIG_FILE, include_str!("templates/edge.toml")),
+        Role::Admin | Role::Publisher => (ADMIN_CONFIG_FILE, include_str!("templates/admin.toml")),
+        Role::Steering => ("dns.toml", include_str!("templates/dns.toml")),
+    };
+    let origins = origins.iter().map(|Endpoint { name, address }| {
+        format!("  {{ name = \"{name}\", address = \"{address}\" }},\n")
+    });
+    let common_values = [
+        (
+            "cluster",
+            include_str!("templates/cluster.toml").trim_end().into(),
+        ),
+        ("name", name.into()),
+        ("origins", origins.collect()),
+        (
+            "credentials",
+            toml::to_string(&issuance::get_credential_files(role))?,
+        ),
+    ];
+    let text = (common_values.iter().chain(values))
+        .fold(template.to_owned(), |text, (key, value)| {
+            text.replace(&format!("{{{key}}}"), value)
+        });
+    write_file_durably(
+        &directory.join(file_name),
+        text.trim_end().to_owned() + "\n",
+        PUBLIC_MODE,
+    )
 }
 
 /// Creates `directory` with access for its owner only. It may already exist if it is empty.

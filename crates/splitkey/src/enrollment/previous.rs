@@ -1,6 +1,7 @@
 //! What a name was last enrolled with, so that enrolling it again changes only what options state.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -18,6 +19,22 @@ use crate::{
 /// Has each name's latest certificate, because its directory may be elsewhere or deleted. No node can
 /// have this name.
 const RECORD_DIRECTORY: &str = "issued_certificates";
+
+/// Returns the name and placement of each edge that has a readable record beside `config_file`.
+pub fn list_enrolled_edges(config_file: &Path) -> BTreeMap<String, Option<Placement>> {
+    let entries = get_site_directory(config_file)
+        .join(RECORD_DIRECTORY)
+        .read_dir();
+    let records = entries.into_iter().flatten().flatten().filter_map(|entry| {
+        let identity = PeerIdentity::from_pem(&read_pem(&entry.path()).ok()?).ok()?;
+        let placement = match &*identity.grant {
+            Grant::Placement(placement) => Some(placement.clone()),
+            _ => None,
+        };
+        (identity.role == Role::Edge).then(|| (identity.name.to_string(), placement))
+    });
+    records.collect()
+}
 
 pub struct PreviousEnrollment {
     record_path: PathBuf,

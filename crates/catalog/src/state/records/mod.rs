@@ -9,6 +9,7 @@ pub mod clients;
 mod cluster_identity;
 pub mod confirmations;
 pub mod date_leads;
+pub mod edge_roster;
 pub mod history_usage;
 mod lifted_blobs;
 pub mod lineage;
@@ -41,6 +42,7 @@ pub(super) struct Records {
     // The cluster.
     pub cluster_identity: Option<ClusterIdentity>,
     pub placements: placements::Placements,
+    pub edge_roster: Arc<edge_roster::EdgeRoster>,
     pub read_groups: ReadGroups,
     pub revoked_edges: Arc<BTreeSet<String>>,
     pub last_requests: request_order::LastRequests,
@@ -105,6 +107,7 @@ pub enum ExtensionCommand {
     /// Takes TOML that the proposer has validated.
     SetClientRules(Arc<str>),
     ChangeBlocks(splitkey_network::BlockChange),
+    Roster(edge_roster::RosterCommand),
 }
 
 impl ExtensionCommand {
@@ -114,6 +117,7 @@ impl ExtensionCommand {
         match self {
             Self::AssignPlacement(..)
             | Self::PinPlacement(..)
+            | Self::Roster(_)
             | Self::SetClusterIdentity(_)
             | Self::RecordStoredBlobs { .. }
             | Self::RecordRepeatedUploads(_) => false,
@@ -151,6 +155,7 @@ impl CatalogState {
             ExtensionCommand::SetClusterIdentity(identity) => self.set_cluster_identity(identity),
             ExtensionCommand::SetClientRules(text) => self.set_client_rules(text),
             ExtensionCommand::ChangeBlocks(change) => self.change_blocks(change),
+            ExtensionCommand::Roster(command) => self.apply_roster_command(command),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),

@@ -1,52 +1,24 @@
-//! `splitkey edges`.
+//! `splitkey edges set`.
 
 use anyhow::Context;
-use splitkey_admin_api::{
-    credentials::{AssignPlacement, GetAssignedPlacement},
-    status::collect_status,
-};
+use splitkey_admin_api::credentials::{AssignPlacement, GetAssignedPlacement};
 use splitkey_catalog::admin::format_placement_subject;
 use splitkey_link::Placement;
 use splitkey_publisher::Session;
 
-use crate::{
-    admin::{Admin, AdminArguments},
-    enrollment::{PlacementArguments, parse_name},
-};
-
-#[derive(clap::Subcommand)]
-pub enum Action {
-    /// Change the region or the addresses to which an edge is bound
-    Set {
-        #[command(flatten)]
-        admin: AdminArguments,
-        /// The name given to `enroll`
-        #[arg(value_parser = parse_name)]
-        name: String,
-        #[command(flatten)]
-        placement: PlacementArguments,
-    },
-}
+use super::{EdgeArguments, collect_fleet_status};
+use crate::{admin::Admin, enrollment::PlacementArguments};
 
 pub async fn run(
-    Action::Set {
-        admin,
-        name,
-        placement,
-    }: Action,
+    EdgeArguments { admin, name }: EdgeArguments,
+    placement: PlacementArguments,
 ) -> anyhow::Result<()> {
-    let admin = Admin::load(&admin.config).await?;
+    let (config_file, admin) = (&admin.config, Admin::load(&admin.config).await?);
     let change = admin.begin_change().await?;
     let assigned = fetch_assigned_placement(&change.session, &name).await?;
-    let status = collect_status(&admin.rpc, &admin.origins).await;
-    let current = status.edges.into_iter().find(|edge| edge.name == name);
-    let current = current.map(|edge| Placement {
-        region: edge.region,
-        link_address: edge.link_address,
-        public_addresses: edge.public_addresses,
-    });
+    let status = collect_fleet_status(&admin, config_file).await;
     // The status has the placement of the edge's last heartbeat, which may precede an assignment.
-    let current = assigned.or(current);
+    let current = assigned.or_else(|| status.find_placement(&name));
     let is_known = current.is_some();
     let placement = placement
         .create_placement(current)
@@ -68,7 +40,7 @@ pub async fn run(
     Ok(())
 }
 
-async fn fetch_assigned_placement(
+pub(super) async fn fetch_assigned_placement(
     session: &Session,
     edge: &str,
 ) -> anyhow::Result<Option<Placement>> {
