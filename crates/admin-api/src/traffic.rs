@@ -148,11 +148,12 @@ pub async fn collect_traffic(
         let requests = pending_origins.iter().map(|origin| async move {
             let request = client.invoke(GetTraffic, origin, &period);
             let reply = match tokio::time::timeout(REPLY_TIMEOUT, request).await {
-                Ok(Err(rpc::Error::Status { status, .. })) if status == 404 => {
+                Ok(Ok(reply)) => Ok(reply),
+                Ok(Err(error)) if error.is_unknown_route() => {
                     Err("its release keeps no statistics".into())
                 }
-                Ok(result) => result.map_err(|error| error.to_string()),
-                Err(_) => Err(format!("no reply within {REPLY_TIMEOUT:?}")),
+                Ok(Err(error @ rpc::Error::Status { .. })) => Err(error.to_string()),
+                Ok(Err(_)) | Err(_) => Err("it cannot be reached".into()),
             };
             (origin.name.clone(), reply)
         });
