@@ -1,12 +1,14 @@
 //! The operator's view of clients and limits on them, through a running cluster.
 
+mod blocks;
+mod rules;
 mod statistics;
 
 use std::{path::Path, process::Command};
 
 use anyhow::Result;
 use serde_json::Value;
-use splitkey_harness::{Cluster, RunCommand, wait_until};
+use splitkey_harness::{Client, Cluster, Mode, RunCommand, wait_until};
 
 /// Returns the first output of `splitkey ARGUMENTS --json` that satisfies `condition`.
 fn wait_for_json(
@@ -27,6 +29,23 @@ fn wait_for_json(
     });
     result.map_err(|error| error.context(format!("the last output was {report}")))?;
     Ok(report)
+}
+
+fn connect_from(
+    cluster: &Cluster,
+    source: [u8; 4],
+    edge_index: usize,
+    mode: Mode,
+) -> Result<Client> {
+    let context = mode
+        .create_context_builder(&cluster.ca_certificate)?
+        .build();
+    Client::connect_from(
+        source.into(),
+        cluster.addresses[edge_index],
+        &cluster.hostname,
+        &context,
+    )
 }
 
 /// Returns a download in digest mode.

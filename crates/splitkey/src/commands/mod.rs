@@ -1,6 +1,7 @@
 //! One module per subcommand, each with `Arguments` and `run`.
 
 mod backup;
+mod block;
 mod bootstrap;
 mod completions;
 mod control;
@@ -28,6 +29,7 @@ mod restore;
 mod revoke;
 mod rollback;
 mod rotate_ca;
+mod rules;
 mod settings;
 mod stats;
 mod status;
@@ -58,6 +60,14 @@ pub enum Command {
     Stats(stats::Arguments),
     /// Show who is taking what now, and refresh it
     Top(stats::TopArguments),
+    /// Refuse networks at every edge and origin, and close their connections
+    Block(block::BlockArguments),
+    /// End the blocks of networks, or of a whole list
+    Unblock(block::UnblockArguments),
+    /// List the blocked networks
+    Blocks(block::ListArguments),
+    /// Print or replace the rules that deny clients or limit their rate and daily bytes
+    Rules(rules::Arguments),
     /// Check a configuration, certificates, limits, reachability, quorum and CAA
     Doctor(doctor::Arguments),
     /// Run an origin in the foreground
@@ -123,6 +133,10 @@ impl Command {
             Self::Status(arguments) => status::run(arguments).await,
             Self::Stats(arguments) => stats::run(arguments).await,
             Self::Top(arguments) => stats::run_top(arguments).await,
+            Self::Block(arguments) => block::run_block(arguments).await,
+            Self::Unblock(arguments) => block::run_unblock(arguments).await,
+            Self::Blocks(arguments) => block::run_list(arguments).await,
+            Self::Rules(arguments) => rules::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Origin(arguments) => daemon::run::<OriginNode>(arguments).await,
             Self::Edge(arguments) => edge::run(arguments).await,
