@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use splitkey_catalog::CatalogState;
-use splitkey_http::{Body, Request, Site};
+use splitkey_http::{Body, Capabilities, Request, Site, detect_manifest_type};
 use splitkey_link::digest::Part;
 
 static STATE: LazyLock<CatalogState> = LazyLock::new(crate::catalog_snapshot::create_state);
@@ -16,13 +16,22 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         "GET /replaced?version=x HTTP/1.1\r\nRange: bytes=1-\r\nIf-Range: \"x\"\r\nUser-Agent: zsync",
         "HEAD https://localhost/pool/../replaced HTTP/1.0\r\nIf-None-Match: W/\"x\", *\r\nConnection: keep-alive",
         "GET /pool/ HTTP/1.1\r\nIf-Modified-Since: Tue, 14 Nov 2023 22:13:20 GMT\r\nContent-Length: 0",
+        "GET /pool/ HTTP/1.1\r\nRange: bytes=9-\r\nUser-Agent: Wget/1\r\nAccept: */*\r\nIf-None-Match: *",
         "GET /pool?query HTTP/1.1\r\nIf-Match: \"x\"",
     ]
-    .map(|start| format!("{start}\r\nHost: localhost\r\n\r\n").into_bytes())
-    .into()
+    .map(|start| format!("{start}\r\nHost: localhost\r\n\r\n"))
+    .into_iter()
+    .chain([
+        "GET /replaced HTTP/1.1\r\nAccept-Encoding: identity\r\nHost: h\r\nUser-Agent: a\r\nConnection: close\r\n\r\n".into(),
+        r#"{"mediaType": "application/vnd.oci.image.index.v1+json", "manifests": []}"#.into(),
+    ])
+    .map(String::into_bytes)
+    .collect()
 }
 
 pub fn check_input(input: &[u8]) {
+    // A published file's content can become a field's value too.
+    assert!((detect_manifest_type(input).bytes()).all(|byte| byte.is_ascii_graphic()));
     let Some(Ok(request)) = Request::parse(input) else {
         return;
     };
@@ -40,6 +49,7 @@ pub fn check_input(input: &[u8]) {
         })),
         Body::None | Body::Text(_) => {}
     }
+    response.check_listing_length();
     let expected_length = (!matches!(response.status.as_u16(), 204 | 304))
         .then(|| response.body.get_length().to_string());
     let (output, _) = site.finish_response(response, &request, "date");
@@ -55,7 +65,8 @@ pub fn check_input(input: &[u8]) {
         .headers
         .iter()
         .any(|header| header.name == "Transfer-Encoding");
-    let expected_length = expected_length.filter(|_| !is_chunked);
+    let accepts_both = (request.capabilities).contains(Capabilities::ACCEPTS_BOTH_LENGTH_FIELDS);
+    let expected_length = expected_length.filter(|_| !is_chunked || accepts_both);
     assert!(lengths == Vec::from_iter(expected_length.iter().map(String::as_bytes)));
     let location = head.headers.iter().find(|header| header.name == "Location");
     assert!(location.is_none_or(|header| !matches!(header.value, [b'/', b'/' | b'\\', ..])));
