@@ -214,6 +214,15 @@ impl Inventory {
         })
     }
 
+    /// Returns the retained or reserved blobs of `state` that are not stored and that a pack could hold.
+    pub fn list_missing_small(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
+        let reserved = Vec::from_iter(iter_reserved_blobs(state).filter(is_small));
+        let retained = self.list_missing(state)?.into_iter().filter(is_small);
+        Ok(Vec::from_iter(
+            retained.chain(self.store.select_absent(reserved)),
+        ))
+    }
+
     /// An unreadable pack may hold taken-down content. But its failure may be transient, so it stays
     /// while it could hold the last copy of a blob.
     fn remove_unless_needed(
@@ -224,15 +233,13 @@ impl Inventory {
         let Some(example) = unreadable_packs.first() else {
             return Ok(());
         };
-        if !(self.list_missing(state)?.iter()).any(is_small)
-            && (iter_reserved_blobs(state).filter(is_small)).all(|blob| self.store.contains(blob))
-        {
+        if self.list_missing_small(state)?.is_empty() {
             self.store.remove_unreadable_packs(unreadable_packs);
         } else {
             tracing::error!(
                 pack_count = unreadable_packs.len(),
                 ?example,
-                "unreadable packs stay on disk, with any taken-down content, until no small blob is missing"
+                "unreadable packs stay on disk, with any taken-down content, while they may hold a needed copy"
             );
         }
         Ok(())

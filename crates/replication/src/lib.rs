@@ -28,6 +28,7 @@ mod retention;
 mod scrub;
 mod takedown_deletion;
 mod unconfirmed_blobs;
+mod unreadable_packs;
 mod voter_check;
 
 use std::time::Duration;

@@ -7,14 +7,23 @@ use std::{
 
 use tokio::time::sleep;
 
-use super::{Replicator, audit::read_fresh_state};
+use super::{
+    Replicator, audit::read_fresh_state, unreadable_packs::delete_unreadable_packs_periodically,
+};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 const TAKEDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Deletes each blob that is taken down as soon as no response pins it.
 pub(super) async fn delete_taken_down_blobs(replicator: Replicator) {
+    tokio::join!(
+        delete_unreadable_packs_periodically(replicator.clone()),
+        delete_blobs_periodically(replicator)
+    );
+}
+
+/// Deletes each blob that is taken down as soon as no response pins it.
+async fn delete_blobs_periodically(replicator: Replicator) {
     let states = replicator.0.catalog.subscribe();
     let (mut version, mut takedowns, mut pending) = (0, BTreeSet::new(), Vec::new());
     let (mut commit_count, mut next_warning_at) = (0, Instant::now());

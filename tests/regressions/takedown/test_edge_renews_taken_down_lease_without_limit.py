@@ -1,8 +1,8 @@
 """PUB-15, SEC-9: an edge keeps taken-down content on an origin without a time limit.
 
 Trigger: a client with this cluster's edge credential sends `POST /edge/leases` for a file, before and after its takedown. The
-origin's clocks then advance by 165 s between renewals, 90 minutes in all.
-Expected: renewals end 1 h, plus the file at 4 kB/s, after the takedown, and the content is deleted 3 minutes later.
+origin's clocks then advance by 8 s between renewals, 90 minutes in all.
+Expected: renewals end 1 h, plus the file at 4 kB/s, after the takedown, and the content is then deleted.
 Got: the set of published blobs is rebuilt only after a generation expires, so each renewal is a new grant.
 
 --control stops renewing at the takedown. All settings are defaults.
@@ -18,7 +18,8 @@ from regressions.support.disks import get_blob_path
 from regressions.support.mock_edge import send_edge_request
 from regressions.support.waiting import wait_until
 
-STEP_SECONDS = 165
+# A lease on taken-down content ends 15 s after its last renewal.
+STEP_SECONDS = 8
 
 
 def renew_lease(origin, edge, content):
@@ -36,12 +37,13 @@ def test_edge_renews_taken_down_lease_without_limit(cluster):
     clock = AdjustableClock(cluster, [origin], shifts_monotonic=True)
     renew_lease(origin, edge, content)
     require_condition(cluster.run_command("takedown", "/leaked.txt").returncode == 0, "the takedown succeeds")
-    for seconds in range(STEP_SECONDS, 34 * STEP_SECONDS, STEP_SECONDS):
+    path = get_blob_path(origin, content)
+    for seconds in range(STEP_SECONDS, 90 * 60, STEP_SECONDS):
         if not IS_CONTROL:
             renew_lease(origin, edge, content)
         clock.set_offset(seconds)
-        # The origin's timers notice the step when it next wakes up.
-        if wait_until(lambda: not get_blob_path(origin, content).exists(), 0.7):
-            print(f"the content was deleted {seconds / 60} minutes after the takedown")
+        if not path.exists():
+            require_condition(IS_CONTROL or seconds > 50 * 60, f"the renewals kept the content for only {seconds} s")
             return
-    pytest.fail(f"the content is on the origin {seconds / 60} minutes after the takedown")
+    # The origin's timers notice the last step when it next wakes up.
+    assert wait_until(lambda: not path.exists(), 5), "the content is on the origin 90 minutes after the takedown"

@@ -1,0 +1,47 @@
+//! Deletes the packs whose table cannot be read, since they may hold taken-down content. The failure may
+//! be transient, so a pack stays while it may be needed as a copy of any other blob.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::sleep;
+
+use super::Replicator;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) async fn delete_unreadable_packs_periodically(replicator: Replicator) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let state = replicator.0.catalog.subscribe().borrow().clone();
+        if !state.get_takedowns().is_empty()
+            && let Err(error) = delete_unless_needed(&replicator).await
+        {
+            tracing::debug!("cannot delete the unreadable packs: {error:#}");
+        }
+    }
+}
+
+/// Deletes the packs if a majority of the voters shows each blob that they could hold.
+async fn delete_unless_needed(replicator: &Replicator) -> anyhow::Result<()> {
+    let packs = (replicator.run_blocking(|inner| inner.store.list_unreadable_packs())).await;
+    if packs.is_empty() {
+        return Ok(());
+    }
+    // The state has every reservation of their blobs, because it is read later.
+    let state = replicator.0.catalog.read_barrier().await?;
+    let candidates =
+        replicator.run_blocking(move |inner| inner.inventory.list_missing_small(&state));
+    let (candidates, view) = (candidates.await?, replicator.get_cluster_view());
+    let counts = replicator.count_copies(&view, &candidates);
+    let is_dispensable =
+        counts.all(|count| std::future::ready(count.list_short_blobs(&view).is_empty()));
+    if is_dispensable.await {
+        let deletion = replicator.run_blocking(move |inner| {
+            inner.store.remove_unreadable_packs(&packs);
+            inner.store.erase_removed_blobs()
+        });
+        deletion.await?;
+    }
+    Ok(())
+}
