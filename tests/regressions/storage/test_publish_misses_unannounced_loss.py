@@ -86,7 +86,7 @@ def test_publish_misses_unannounced_loss():
         if "--stop" in ARGUMENTS:
             cluster.kill_node(last)
         output = run_checked(cluster, "publish", source, config=cluster.create_admin_config([first])).output
-        if "--many" in ARGUMENTS and f"uploaded {file_count} blobs" in output:
+        if restores_links and "--many" in ARGUMENTS and f"uploaded {file_count} blobs" in output:
             cluster.wait_until_ready(last)
         statuses = collections.Counter(status for status, _ in fetch_responses(cluster, list(files)[:16], timeout=10))
     assert f"uploaded {len(files)} blobs" in output and set(statuses) == {200}, (

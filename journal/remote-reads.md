@@ -1,0 +1,52 @@
+# Reading content that is not on the origin's disk
+
+## Problem
+
+With one full disk of three, 28% of the requests for a confirmed file got 503. An origin could already continue a *corrupt*
+copy from its peers, but in two separate mechanisms, for tags and for fill, each with its own queue and its own fetch of the
+same segment. An *absent* blob was refused, and `export` and `backup` stored it locally first.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Have edges avoid the origin sooner | It already did after 30 s. An edge may reach no other, and an origin that caches an object store always lacks most files |
+| Send the request to another origin | Impossible: the TLS session is at this one |
+| One reader behind the blob store | Chosen |
+
+`RemoteReader` takes any `RemoteSource`; the peers are the only one so far. A source can return only a `VerifiedSegment`, whose one
+constructor checks the hash, so it can try another copy after a bad one and no caller sees unverified bytes.
+
+| Rule | Why |
+|---|---|
+| One fetch for each segment, as a task that ends with its last waiter | A waiter that is not polled must not stall the others, and cancelled requests must not queue work |
+| 32 fetches, 4 MiB from each peer, and a part of that for each edge | Memory, and a slow link that repair needs too |
+| A cache of 128 MiB | The tags and the edge's fill read each segment at about the same time |
+| Tagging threads copy from that cache, and never wait for the network | Hot remote content is tagged like local content |
+| The lookup asks the source outside the four batches of disk lookups | A silent peer delays no local file |
+| A failed fetch makes the workers look the blob up again | 503 instead of 200 and a reset ([H96](bugs/h96-lost-file-gives-reset.md)) |
+| Fill reads remotely only for a blob that is pinned or leased here | Otherwise 404 sends the edge to an origin that has it, which costs one transfer instead of two |
+
+The cache library's own single flight was not used: after a failure, each waiter repeats the fetch in turn, with its 8 s timeout.
+
+**Pins are local**, so the peers could collect a file in the middle of a response. An origin now names to them the pinned and leased
+blobs that it lacks. Each request replaces the previous one, so a takedown waits no longer than the response; a review had pointed
+out that a fixed duration would delay it. Limits: a hold starts up to 250 ms after its response, lasts 15 s without contact, and
+is ignored by 0.4.0 peers. Retention covers all three, except after a takedown. Remote reads use the link between origins outside the
+uplink budget, as repair does.
+
+## Why one origin keeps a blob that the others have deleted
+
+Two fault runs had shown that: a taken-down blob for 91 s, and an unreferenced one 25 s after the run. An experiment on release 0.4.0's
+source, with no retention and an audit each second, read one file in each way and then replaced all of them:
+
+| Last use | Kept by | For | Cause |
+|---|---|---|---|
+| None, or a split download | Nobody | 2 s | |
+| A short digest download, also with a takedown | The origin that sent the manifest | 3 minutes | Its lease, which no renewal had spread |
+| A download with a descriptor, during a crash | The restarted origin | 3 minutes | The lease that stands in for its descriptors |
+| A download during a restart in place | That origin | `drain_timeout` | The saved pin, since the edge may fill after the last tag |
+
+The first is the only one that a takedown did not end, so it explains the 91 s. A lease on taken-down content now ends 15 s after its last
+grant or renewal. Any of the three explains the 25 s; that run's data is gone. They are not faults: each protects a download that
+may still be running, and all end long before the default retention of 48 h, which the fault runs shorten to 30 s.
