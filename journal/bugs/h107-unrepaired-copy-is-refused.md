@@ -6,3 +6,4 @@
 - **Fix:** a blob counts as lost only if every answering origin reports it as missing.
 - **Cost:** one more report from each origin after a round of repair that fails.
 - **Test:** `H107`.
+- **Later:** a file that the full origin had never stored still got 503. It now [reads any such content from its peers](../remote-reads.md).

@@ -19,3 +19,4 @@
 - **Test:** `L38`.
 
 Closed: origins before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.
+- **Later:** the [count of copies](../copy-counting.md) writes the record, instead of each upload.

@@ -11,4 +11,5 @@
 - **Limits:** a loss that no origin has noticed waits for a request or an audit. So does one that only a silent origin knows of. A loss of over 100,000 blobs
   counts once the notice and the round of repair that it starts have ended.
 - **Rejected:** checking such a long list during the publish. An origin that catches up has one too, so every publish would examine millions of files.
-- **Test:** `L55`, which fails without the fix. Its `xfail` cases show the last two limits.
+- **Final fix:** all of the above is deleted. A publish now [counts the copies](../copy-counting.md) on the voters' disks, which ends the first three limits.
+- **Tests:** the cases of L55. Those with `--refused`, and `test_publish_trusts_unexamined_copies.py`, fail on release 0.4.0.

@@ -7,7 +7,10 @@
 **Fix.** A takedown deletes it too, under the audit's condition that the origin lacks no other blob that a pack could hold (up to 256 KiB).
 A pack that becomes readable again counts as a commit of its blobs, so the taken-down ones are deleted at once instead of at the next audit.
 
-**What remains.** While such a blob is missing, the pack may hold its last copy, so it stays until a later audit. The origin cannot tell that copy from the
+**Second fix.** A full origin never repairs those blobs, so it kept the pack for good. While a takedown exists, an origin now
+[counts their copies](../copy-counting.md) every 2 s, and deletes the pack once a majority of the voters has each.
+
+**What remains.** While such a blob is on no majority, as on a sole origin, the pack may hold its last copy and stays. The origin cannot tell that copy from the
 taken-down one without the table, and deleting both would lose confirmed data.
 
 **Failed attempt.** Deleting the pack at every takedown passes the open case, and fails its `--transient` variant: the other confirmed files are lost.
