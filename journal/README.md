@@ -69,6 +69,8 @@ seen once) and T (faults of the tests).
 - [A mount that disappears](deletion-guard.md)
 - [Speed of publishing](publish-speed.md)
 - [Replication and garbage collection of blobs](blob-lifecycle.md)
+- [Counting copies instead of reading reports of losses](copy-counting.md)
+- [Reading content that is not on the origin's disk](remote-reads.md)
 - [Packs for small blobs at the origin](origin-packs.md)
 - [Backup and restore](backup.md)
 

@@ -38,6 +38,9 @@ now writes it, before it names a blob for upload. The hook in each upload, with 
 **The exception for a catch-up** is [H91](bugs/h91-publish-waits-for-catch-up.md): after the loss of most disks, every publish would
 otherwise wait until the whole archive had been copied, which can take days.
 
+A first version took "caught up" from the signal that steers edges, which also ends when no *answering* origin has the missing blobs.
+H91's case pauses the only holder, and failed. The flag now needs every member's answer.
+
 ## Review
 
 A review on paper found two faults in the first design, and both were fixed before it was built:
@@ -51,11 +54,12 @@ It also asked that the count's cost be bounded at its receivers (8 long batches 
 ## Cost
 
 An unchanged publish of 1,000,000 paths to three origins, alternating with release 0.4.0's source four times. Development profile,
-tmpfs, 32 cores at a load of about 100. The paths are hard links, which the count does not merge.
+tmpfs, 32 cores at loads of about 100 and 45. The paths are hard links to 100,000 and 1,000 files, which the count does not merge.
 
 | Blobs | Before | After | CPU time of the three origins |
 |---|---|---|---|
-BENCH_ROWS
+| In packs | 1.24 to 1.68 s | 1.33 to 1.55 s | From 0.3 s to 1.7 s |
+| Each in a file (over 256 KiB) | 0.60 to 0.81 s | 0.96 to 1.29 s | From 0.3 s to 6.1 s |
 
 The origin sends each other voter 35 bytes for each file. Disks with cold inodes were not measured; each audit makes the same calls.
 

@@ -1,7 +1,7 @@
 //! Decides which published blobs a publish must upload again before it may be confirmed
 //! (journal/copy-counting.md).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
@@ -93,7 +93,7 @@ impl Replicator {
 
     /// Tells whether this origin has, at any time since its start, had all blobs that others have.
     pub(super) fn has_caught_up(&self) -> bool {
-        *self.0.complete_generation.borrow() > 0
+        self.0.progress.has_caught_up.load(Relaxed)
     }
 
     /// Includes the members that do not say, such as those of release 0.4.0.

@@ -1,6 +1,8 @@
 //! Asks the store whether it has blobs, and loads those that may be pushed. That needs system calls, so
 //! the engine only batches them. A blob that the disk lacks counts as present if the remote source has it.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use splitkey_store::{BlobStore, RemoteReader};
 use splitkey_tagging::Tagging;
@@ -11,6 +13,9 @@ use crate::connection::{Lookup, LookupRequest};
 /// More in one batch show that the disk is overloaded. Their blobs are left to the taggers' loads,
 /// whose queue admission observes.
 const MAX_LOADING_CONNECTIONS: usize = 64;
+
+/// Includes the wait behind other queries, so that their queue is bounded. The blobs then count as absent.
+const REMOTE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The connections that wait for a lookup.
 #[must_use]
@@ -39,7 +44,7 @@ impl RemoteLookup {
         let queries = Vec::from_iter(absent.map(|lookup| async move {
             lookup.is_present = reader.contains(lookup.blob).await;
         }));
-        join_all(queries).await;
+        let _ = tokio::time::timeout(REMOTE_LOOKUP_TIMEOUT, join_all(queries)).await;
         LookupResults(vec![(self.key, self.results)])
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, broadcast},
@@ -73,10 +73,22 @@ impl RemoteReader {
     /// Must be called on the tokio runtime on which `source` is to run.
     pub(crate) fn new(source: impl RemoteSource, loss_sender: broadcast::Sender<BlobRef>) -> Self {
         let runtime = Handle::current();
-        let segment_count = (CACHE_SIZE / SEGMENT_SIZE) as usize;
+        // Most segments are read twice in quick succession, so new ones must not be evicted first.
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity((CACHE_SIZE / SEGMENT_SIZE) as usize)
+            .weight_capacity(CACHE_SIZE)
+            .hot_allocation(0.1)
+            .shards(1)
+            .build()
+            .expect("the options are valid");
         Self(Arc::new(ReaderState {
             source: Box::new(source),
-            segments: Cache::with_weighter(segment_count, CACHE_SIZE, SegmentWeighter),
+            segments: Cache::with_options(
+                options,
+                SegmentWeighter,
+                Default::default(),
+                Default::default(),
+            ),
             fetches: SingleFlight::new(runtime.clone()),
             fetch_permits: Semaphore::new(MAX_FETCH_COUNT),
             answers: Cache::new(MAX_ANSWER_COUNT),
