@@ -35,6 +35,18 @@ out that a fixed duration would delay it. Limits: a hold starts up to 250 ms aft
 is ignored by 0.4.0 peers. Retention covers all three, except after a takedown. Remote reads use the link between origins outside the
 uplink budget, as repair does.
 
+## Measurements
+
+Three origins on one busy machine, development profile, loopback; three alternating runs with new files.
+
+| Through | One download of 100 MiB | Files of 4 kB, 8 pipelines | `export` of 600 MiB and 6,000 files |
+|---|---|---|---|
+| An origin that has them | 266 to 377 MB/s | 6,200 to 6,700 a second | 0.9 s |
+| A full origin | 257 to 304 MB/s | 2,000 to 2,600 a second | 1.6 s |
+
+The full origin read 100 MiB for each download. With the cache's default policy it read up to 182 MiB, because a full cache gave new
+segments only 3% of its space. The tags of a slow client can run further ahead than the cache reaches; its segments are then read twice.
+
 ## Why one origin keeps a blob that the others have deleted
 
 Two fault runs had shown that: a taken-down blob for 91 s, and an unreferenced one 25 s after the run. An experiment on release 0.4.0's
