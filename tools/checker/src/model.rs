@@ -123,7 +123,7 @@ impl<'a> Model<'a> {
             return response.status == 404;
         };
         let mut expected_status = evaluate_condition(request, &file.hash, response);
-        if expected_status == 206 && request.condition.is_none() {
+        if expected_status == 206 && request.condition.is_none() && !is_header_read(request) {
             let mut earlier_files = self.changes[request.path.as_str()].range(..=generation);
             if earlier_files
                 .any(|(_, earlier_file)| earlier_file.is_some_and(|other| other != file))
@@ -195,6 +195,13 @@ pub fn get_last_modified(request: &Request, response: &Response) -> Option<u64> 
             | (Some(Condition::IfRangeDate(date)), 416) => Some(*date),
             _ => None,
         })
+}
+
+/// Whether `request` reads at most 1 MiB from a file's start, which the resume guard allows. The
+/// workload sends no suffix range.
+fn is_header_read(request: &Request) -> bool {
+    let length: u64 = request.ranges.iter().map(|range| range.end).sum();
+    request.ranges.iter().all(|range| range.start == 0) && length <= 1 << 20
 }
 
 /// The status for an existing path, apart from the resume guard. Dates are checked separately.

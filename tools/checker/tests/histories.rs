@@ -336,6 +336,22 @@ fn multipart_and_unsatisfiable_ranges_are_checked() {
 }
 
 #[test]
+fn resume_guard_refuses_every_range_but_one_from_the_start() {
+    let create_range_read = |start: u64, status| {
+        [create_edited_read(250, 2, |exchange, response| {
+            exchange.request.ranges.push(start..start + 10);
+            (response.status, response.content_length) = (status, Some(10));
+            response.content_range = Some(format!("bytes {start}-{}/{SIZE}", start + 9));
+            response.received_bytes = 10;
+        })]
+    };
+    assert_violations(create_range_read(0, 206), &[]);
+    assert_violations(create_range_read(0, 412), &[Integrity]);
+    assert_violations(create_range_read(1, 206), &[Integrity]);
+    assert_violations(create_range_read(1, 412), &[]);
+}
+
+#[test]
 fn restored_path_keeps_its_date() {
     let create_history = |date| {
         [
