@@ -41,12 +41,17 @@ Measured at a load average of 35 to 100 from other work, so only the CPU times c
 | Three earlier releases, at once, from a copy of its dependencies | 1,560 | 130 s |
 | Mutations: one such build, and ten runs | 1,440 | 130 s, then 185 s |
 | Lint, in the same target directory | 260 | 80 s |
-| Rust tests | RUSTCPU | 250 s, for 43 faults |
-| Regression cases | 3,170 | 195 s |
+| Rust tests | 1,510 | 250 to 320 s, for 43 faults |
+| Regression cases | 3,170 with 24 workers, 3,750 with 64 | 195 s |
 | `cargo install --git`, and the deployment test | 1,600 | 390 s |
 
-The sum is about 12,000 CPU-seconds, or 6.3 minutes of 32 cores. The longest chain is the development build, the earlier releases, and the cases.
+The sum is about 12,400 CPU-seconds, or 6.5 minutes of 32 cores. The longest chain is the development build, the earlier releases, and the cases.
 Two cores need at least 100 minutes.
+
+Once, the Rust tests, the cases, the ACME test and lint ran together, as in CI, at a load average of 100 to 120. The 1,024 Rust tests took 360 s, and
+the 769 cases 357 s, against 607 s for 740 cases on 24 workers in alphabetical order. No case failed. Six Rust tests failed, none because of the load.
+One of them was the fault suite, whose checker lacked the resume guard's new exemption for `bytes=0-N`. The workload drew such a request once in that
+run, so the failure looked random.
 
 - `cargo build --bins` and `cargo build --tests` give tokio different features, because one crate's tests enable `test-util`. So the
   mutations' build compiled everything above tokio again. `--examples` enables the tests' features without building the tests.
