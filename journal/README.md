@@ -104,6 +104,7 @@ seen once) and T (faults of the tests).
 - [Drawing membership changes, old backups and rolling restarts](membership-faults.md)
 - [Testing against a faulty edge](faulty-edge-and-simulation.md)
 - [Testing the deployment page](deployment-test.md)
+- [CI's time, and the regression tests under pytest](ci-time.md)
 - [Tests went on before SIGSTOP had taken effect](test-pause-race.md)
 - [Review of descriptors, the upgrade from 0.2.0 and the changed tests](descriptor-review.md)
 - [Independent check of release 0.2.0](independent-check-0.2.0.md)
