@@ -18,7 +18,7 @@ pub struct EdgeConfig {
     pub region: String,
     /// Listening address for clients.
     pub https_address: SocketAddr,
-    /// Listening address for plain HTTP, which is redirected to HTTPS.
+    /// Listening address for plain HTTP, which is redirected to HTTPS or to the site's plain server.
     pub http_address: Option<SocketAddr>,
     /// Where clients reach this edge; DNS answers name these addresses.
     pub public_addresses: Vec<SocketAddr>,

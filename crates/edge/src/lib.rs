@@ -11,6 +11,7 @@ pub mod fill;
 mod lease;
 mod metrics;
 pub mod node;
+mod plain_http;
 mod redirect;
 pub mod relay;
 mod takedown;

@@ -14,7 +14,7 @@ use crate::{
     digest::DigestServer,
     fill::Upstream,
     lease::LeaseRenewer,
-    redirect,
+    plain_http, redirect,
     relay::{self, Relay, RelayInputs},
 };
 
@@ -94,6 +94,10 @@ impl EdgeNode {
             splitkey_link::spawn_supervised(redirect::serve_redirects(
                 listener,
                 https_address.port(),
+                plain_http::follow_servers(
+                    splitkey_link::rpc::Client::new(credentials.clone()),
+                    control.subscribe_origins(),
+                ),
             ));
         }
 

@@ -1,4 +1,5 @@
-//! Redirects plain HTTP to HTTPS. It serves no content and never involves an origin.
+//! Redirects plain HTTP to HTTPS, or to the site's own plain server. It serves no content, and no
+//! request reaches an origin.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -11,8 +12,8 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use percent_encoding::{CONTROLS, utf8_percent_encode};
-use splitkey_link::Listener;
-use tokio::sync::Semaphore;
+use splitkey_link::{Listener, plain_http::PlainHttpServers};
+use tokio::sync::{Semaphore, watch};
 
 use crate::client_counts::ClientCounts;
 
@@ -21,10 +22,17 @@ const MAX_CONNECTION_COUNT: usize = 4096;
 /// A client may hold this many connections for each unused one, so alone it can use 8/9 of them.
 const CLIENT_SHARE_FACTOR: usize = 8;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Clients of a starting edge wait in the backlog this long, so that they get the site's redirect.
+const FIRST_POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HEAD_LENGTH: usize = 32 << 10;
 
 /// `https_port` is the port at which clients reach this edge's HTTPS listener.
-pub(crate) async fn serve_redirects(listener: Listener, https_port: u16) {
+pub(crate) async fn serve_redirects(
+    listener: Listener,
+    https_port: u16,
+    mut servers: watch::Receiver<PlainHttpServers>,
+) {
+    let _ = tokio::time::timeout(FIRST_POLL_TIMEOUT, servers.changed()).await;
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let client_counts = Arc::new(Mutex::new(ClientCounts::default()));
     while let Ok(permit) = permits.clone().acquire_owned().await {
@@ -38,8 +46,10 @@ pub(crate) async fn serve_redirects(listener: Listener, https_port: u16) {
         }
         client_counts.lock().add_connection(address.ip());
         let client_counts = client_counts.clone();
-        let service = service_fn(move |request| async move {
-            Ok::<_, Infallible>(create_redirect(&request, https_port))
+        let servers = servers.clone();
+        let service = service_fn(move |request| {
+            let response = create_redirect(&request, https_port, &servers.borrow());
+            std::future::ready(Ok::<_, Infallible>(response))
         });
         let connection = http1::Builder::new()
             .max_buf_size(MAX_HEAD_LENGTH)
@@ -54,7 +64,11 @@ pub(crate) async fn serve_redirects(listener: Listener, https_port: u16) {
     }
 }
 
-fn create_redirect<B>(request: &Request<B>, https_port: u16) -> Response<Body> {
+fn create_redirect<B>(
+    request: &Request<B>,
+    https_port: u16,
+    servers: &PlainHttpServers,
+) -> Response<Body> {
     let uri = request.uri();
     let authority = uri
         .authority()
@@ -77,6 +91,12 @@ fn create_redirect<B>(request: &Request<B>, https_port: u16) -> Response<Body> {
             .into_response();
     }
     let path_and_query = utf8_percent_encode(path_and_query, CONTROLS);
+    let host = authority.host().trim_end_matches('.').to_ascii_lowercase();
+    if let Some(url) = servers.get(&host) {
+        // Browsers would keep a permanent redirect after the site has removed the server.
+        let headers = [(header::LOCATION, format!("{url}{path_and_query}"))];
+        return (StatusCode::FOUND, headers, "See the Location field.\n").into_response();
+    }
     let location = match (authority.host(), https_port) {
         (host, 443) => format!("https://{host}{path_and_query}"),
         (host, port) => format!("https://{host}:{port}{path_and_query}"),

@@ -64,6 +64,8 @@ pub struct Response {
     pub(super) required_length: Option<u64>,
     /// Field lines that follow a blob or a listing. With any other body, they are part of the head.
     pub(super) trailer: String,
+    /// Where a server that the site trusts has the same file.
+    pub(super) overflow_url: Option<Box<str>>,
     head: Vec<u8>,
 }
 
@@ -86,6 +88,7 @@ impl Response {
             settings: None,
             required_length: None,
             trailer: String::new(),
+            overflow_url: None,
             head,
         }
     }
@@ -117,6 +120,24 @@ impl Response {
             }
             Some(_) if self.status == StatusCode::NOT_MODIFIED => self.body = Body::None,
             _ => {}
+        }
+    }
+
+    pub fn has_overflow_url(&self) -> bool {
+        self.overflow_url.is_some()
+    }
+
+    /// Replaces the response with a temporary redirect to the location's `overflow_redirect`, if it has one.
+    pub fn redirect_to_overflow_url(&mut self) {
+        if let Some(url) = self.overflow_url.take() {
+            let message = "The passthrough budget is used up. See the Location field.";
+            *self = Self {
+                settings: self.settings.take(),
+                catalog_path: std::mem::take(&mut self.catalog_path),
+                is_private: true,
+                ..Self::with_message(StatusCode::FOUND, message)
+            };
+            self.add_field("Location", &[url.as_bytes()]);
         }
     }
 

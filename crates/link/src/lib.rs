@@ -21,6 +21,7 @@ pub mod join;
 mod listener;
 mod listener_set;
 mod outgoing;
+pub mod plain_http;
 mod rate;
 mod relay_stream;
 mod release;

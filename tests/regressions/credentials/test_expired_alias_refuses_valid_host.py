@@ -49,7 +49,7 @@ def add_alias_certificate(cluster, origins, lifetime):
 def test_expired_alias_refuses_valid_host():
     tests_capacity = ARGUMENTS[0] == "capacity"
     with ConsensusCluster(
-        3, 1, origin_settings=["admission.passthrough_burst=40MiB"] if tests_capacity else []
+        3, 1, origin_settings=["admission.passthrough_burst=80MiB"] if tests_capacity else []
     ) as cluster:
         add_alias_certificate(cluster, cluster.origins[: 2 if tests_capacity else 3], 10**7 if IS_CONTROL else 6)
         time.sleep(10)

@@ -131,7 +131,7 @@ fn unread_pipelines_of_listings_cost_bounded_memory_and_uplink() -> Result<()> {
 fn head_of_a_large_directory_is_measured_once_and_measuring_is_charged() -> Result<()> {
     let options = ClusterOptions::new(1, 1)
         .with_origin_setting("workers=1")
-        .with_origin_setting("admission.passthrough_burst=\"64 MiB\"");
+        .with_origin_setting("admission.passthrough_burst=\"128 MiB\"");
     let cluster = Cluster::start_with(options)?;
     publish_directory(&cluster, 40_000)?;
     // Each alias is a listing with a length of its own.
@@ -161,7 +161,7 @@ fn head_of_a_large_directory_is_measured_once_and_measuring_is_charged() -> Resu
     })?;
     println!("CPU time of the first HEAD: {first_time:?}; of a later one: {repeat_time:?}");
     assert!(repeat_time < first_time / 5);
-    // The burst covers ten listings of 5.6 MB.
+    // A prefix's share covers ten listings of 5.6 MB.
     assert_eq!(statuses[..5], [200; 5]);
     assert!(
         statuses.iter().filter(|status| **status == 503).count() > 50,
@@ -188,11 +188,11 @@ fn flood_of_heads_that_saturates_the_uplink_loses_its_connection() -> Result<()>
     cluster.wait_until_serving(0)
 }
 
-/// The budget is a sixteenth of its default, so the image stands for one of 2 GiB.
+/// The budget is an eighth of its default, so the image stands for one of 1 GiB.
 #[test]
 fn slow_and_unread_passthrough_downloads_leave_the_budget_to_others() -> Result<()> {
     let options =
-        ClusterOptions::new(1, 1).with_origin_setting("admission.passthrough_burst=\"384 MiB\"");
+        ClusterOptions::new(1, 1).with_origin_setting("admission.passthrough_burst=\"768 MiB\"");
     let cluster = Cluster::start_with(options)?;
     cluster.publish_seeded_file("/image", 1, 128 * MIB)?;
     let start_download = |client: &mut Client| {

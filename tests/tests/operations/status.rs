@@ -120,7 +120,7 @@ fn file_that_every_origin_lacks_is_named_until_it_is_published_again() -> Result
 #[test]
 fn refusals_have_a_ratio_and_a_reason() -> Result<()> {
     let options = ClusterOptions::new(1, 1)
-        .with_origin_setting("admission.passthrough_burst=\"2 MiB\"")
+        .with_origin_setting("admission.passthrough_burst=\"4 MiB\"")
         .with_origin_setting("admission.passthrough_base_rate=\"1 KiB\"");
     let cluster = Cluster::start_with(options)?;
     cluster.publish_seeded_file("/package", 1, 1_400_000)?;

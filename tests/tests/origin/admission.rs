@@ -17,7 +17,7 @@ use crate::start_cluster;
 fn passthrough_over_its_budget_gets_503_while_other_edges_and_split_mode_are_served() -> Result<()>
 {
     let settings = [
-        "admission.passthrough_burst=\"9 MiB\"",
+        "admission.passthrough_burst=\"18 MiB\"",
         "admission.passthrough_base_rate=\"0 B\"",
     ];
     let cluster = start_cluster(2, &settings)?;
@@ -57,7 +57,7 @@ fn passthrough_over_its_budget_gets_503_while_other_edges_and_split_mode_are_ser
 #[test]
 fn idle_origin_serves_one_passthrough_body_larger_than_the_burst() -> Result<()> {
     let settings = [
-        "admission.passthrough_burst=\"1 MiB\"",
+        "admission.passthrough_burst=\"2 MiB\"",
         "admission.passthrough_base_rate=\"0 B\"",
     ];
     let cluster = start_cluster(1, &settings)?;

@@ -17,6 +17,7 @@ use crate::{
     },
     oci::MAX_MANIFEST_LENGTH,
     resume_guard::{Hazard, find_hazard},
+    settings::{OverflowTarget, join_redirect},
     url_history::{Source, UrlHistory},
 };
 
@@ -207,6 +208,9 @@ impl Selection<'_> {
             response.cache_control = "public, max-age=31536000, immutable".into();
         }
         let is_success = response.status.is_success();
+        if is_immutable && is_success {
+            response.overflow_url = self.find_overflow_url(&representation, &response);
+        }
         if is_success && let Some(encoding) = representation.content_encoding {
             response.add_field("Content-Encoding", &[encoding.as_bytes()]);
         }
@@ -219,6 +223,25 @@ impl Selection<'_> {
             response.add_field("Digest", &[b"SHA-256=", value.as_bytes()]);
         }
         response
+    }
+
+    /// The other server knows nothing of a URL's history or of the fields that depend on the content, so
+    /// it gets only requests that any copy of the file answers correctly.
+    fn find_overflow_url(
+        &self,
+        representation: &Representation,
+        response: &Response,
+    ) -> Option<Box<str>> {
+        let OverflowTarget { url, rest_length } = self.rules.overflow_target?;
+        let is_redirectable = self.request.method == "GET"
+            && !response.needs_manifest_type
+            && representation.content_encoding.is_none()
+            && !(representation.has_redirect_history && self.request.range.is_some())
+            && !(self.state).has_held_other_content(representation.history_path?)
+            && !(self.client.contains(Capabilities::LOSES_OFFSET_AT_REDIRECT)
+                && self.get_resume_offset() > Some(0));
+        let rest = &self.target.path[self.target.path.len() - rest_length..];
+        is_redirectable.then(|| join_redirect(url, rest).into())
     }
 
     fn select_content(&self, representation: &Representation, version: RangeVersion) -> Response {

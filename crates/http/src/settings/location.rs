@@ -44,6 +44,7 @@ pub(super) struct Location {
     pattern: Option<String>,
     pub redirect: Option<String>,
     redirect_status: Option<u16>,
+    overflow_redirect: Option<String>,
     #[serde(default)]
     pub headers: BTreeMap<String, String>,
     index: Option<Index>,
@@ -77,10 +78,19 @@ impl Index {
     }
 }
 
+/// A location's `overflow_redirect`.
+#[derive(Clone, Copy)]
+pub(crate) struct OverflowTarget<'a> {
+    pub url: &'a str,
+    /// The length of the path after the location's prefix.
+    pub rest_length: usize,
+}
+
 /// The result of all locations that match a request.
 #[derive(Default)]
 pub(crate) struct Rules<'a> {
     pub redirect: Option<(StatusCode, String)>,
+    pub overflow_target: Option<OverflowTarget<'a>>,
     pub fields: Vec<(&'a str, &'a str)>,
     /// These two describe a file, so they are not among `fields`, which every status gets.
     pub content_type: Option<&'a str>,
@@ -151,6 +161,13 @@ impl Location {
             }),
             "key `redirect_status`: expected 301, 302, 303, 307 or 308, together with `redirect`"
         );
+        if let Some(url) = &self.overflow_redirect {
+            ensure!(
+                self.prefix.is_some(),
+                "key `overflow_redirect`: expected a location with `prefix`"
+            );
+            parse_base_url(url, "https").context("key `overflow_redirect`")?;
+        }
         let mut field_names = HashSet::new();
         for (name, value) in &self.headers {
             let parsed_name = HeaderName::try_from(name)
@@ -211,7 +228,7 @@ impl Location {
 
     /// Whether the table has a key that an origin with only catalog format 6 cannot parse.
     pub fn needs_seventh_format(&self) -> bool {
-        self.oci_manifests.is_some() || self.client.is_some()
+        self.overflow_redirect.is_some() || self.oci_manifests.is_some() || self.client.is_some()
     }
 
     pub fn matches_host(&self, host: &str) -> bool {
@@ -247,6 +264,10 @@ impl Location {
             .unwrap_or(StatusCode::MOVED_PERMANENTLY);
             rules.redirect = Some((status, join_redirect(target, rest)));
         }
+        if let Some(url) = &self.overflow_redirect {
+            let rest_length = rest.len();
+            rules.overflow_target = Some(OverflowTarget { url, rest_length });
+        }
         for (name, value) in &self.headers {
             let value = Some(&**value).filter(|value| !value.is_empty());
             if name.eq_ignore_ascii_case("content-type") {
@@ -268,6 +289,19 @@ impl Location {
         rules.has_oci_manifests = self.oci_manifests.unwrap_or(rules.has_oci_manifests);
         rules.client_overrides.extend(self.client.as_deref());
     }
+}
+
+/// Parses a URL with `scheme` to which a path can be appended.
+pub(super) fn parse_base_url(url: &str, scheme: &str) -> anyhow::Result<Uri> {
+    let is_valid = |uri: &Uri| {
+        uri.scheme_str() == Some(scheme)
+            && uri.host().is_some_and(|host| !host.is_empty())
+            && url.is_ascii()
+            && !url.contains(['?', '#', '@'])
+    };
+    (url.parse().ok().filter(is_valid)).with_context(|| {
+        format!("{url:?} is not a percent-encoded URL of the form {scheme}://HOST[:PORT][/PATH]")
+    })
 }
 
 /// Appends `rest`, the decoded part of a path after a location's prefix, to the redirect's `target`.

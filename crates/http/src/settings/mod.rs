@@ -12,8 +12,11 @@ use splitkey_catalog::state::{
     CatalogState, MAX_DATE_LEAD, SettingsUpdate, UrlAction, UrlRule, UrlRules,
 };
 
-pub(super) use self::location::{Rules, join_redirect};
-use self::{location::Location, pattern::Pattern};
+pub(super) use self::location::{OverflowTarget, Rules, join_redirect};
+use self::{
+    location::{Location, parse_base_url},
+    pattern::Pattern,
+};
 use super::{
     Request,
     target::{Target, iterate_prefixes, parse_host, remove_dot_segments, split_authority},
@@ -27,6 +30,8 @@ const MAX_CLIENT_TABLE_COUNT: usize = 1000;
 const MAX_REDIRECT_COUNT: usize = 20;
 /// Every worker parses the settings when they change.
 const MAX_SETTINGS_LENGTH: usize = 1 << 20;
+/// Every edge with a port for plain HTTP polls the table.
+const MAX_PLAIN_HTTP_LENGTH: usize = 16 << 10;
 /// Keeps a response head within one TLS record.
 const MAX_FIELDS_LENGTH: usize = 8 << 10;
 
@@ -37,6 +42,8 @@ struct SettingsFile {
     roots: BTreeMap<String, String>,
     #[serde(default)]
     location: Vec<Location>,
+    #[serde(default)]
+    plain_http: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Default)]
@@ -50,6 +57,8 @@ pub struct Settings {
     pattern_locations: Vec<Location>,
     patterns: Vec<Pattern>,
     url_rules: UrlRules,
+    /// Host name to the `http://` URL, without a trailing slash, to which edges redirect its plain HTTP.
+    plain_http_servers: BTreeMap<String, String>,
 }
 
 /// Where a redirect leads.
@@ -79,6 +88,7 @@ impl Settings {
                 "key `roots`: host {host:?} is repeated"
             );
         }
+        settings.plain_http_servers = parse_plain_http_servers(&file.plain_http)?;
         let client_tables = (file.location.iter()).flat_map(|location| &location.client);
         ensure!(
             client_tables.flatten().count() <= MAX_CLIENT_TABLE_COUNT,
@@ -153,7 +163,12 @@ impl Settings {
 
     /// Whether an origin that supports only catalog format 6 cannot parse these settings.
     pub fn needs_seventh_format(&self) -> bool {
-        self.iterate_locations().any(Location::needs_seventh_format)
+        !self.plain_http_servers.is_empty()
+            || self.iterate_locations().any(Location::needs_seventh_format)
+    }
+
+    pub fn into_plain_http_servers(self) -> BTreeMap<String, String> {
+        self.plain_http_servers
     }
 
     fn iterate_locations(&self) -> impl Iterator<Item = &Location> {
@@ -234,6 +249,39 @@ impl Settings {
         }
         destination
     }
+}
+
+fn parse_plain_http_servers(
+    table: &BTreeMap<String, String>,
+) -> anyhow::Result<BTreeMap<String, String>> {
+    ensure!(
+        (table.iter())
+            .map(|(host, url)| host.len() + url.len())
+            .sum::<usize>()
+            <= MAX_PLAIN_HTTP_LENGTH,
+        "key `plain_http`: the host names and URLs exceed 16 KiB together"
+    );
+    let mut servers = BTreeMap::new();
+    for (host, url) in table {
+        let name = normalize_host(host).context("key `plain_http`")?;
+        ensure!(
+            servers
+                .insert(name, url.trim_end_matches('/').to_owned())
+                .is_none(),
+            "key `plain_http`: host {host:?} is repeated"
+        );
+    }
+    for (host, url) in &servers {
+        let uri =
+            parse_base_url(url, "http").with_context(|| format!("key `plain_http.{host:?}`"))?;
+        let target_host = normalize_host(uri.host().unwrap_or_default());
+        ensure!(
+            uri.port_u16().is_some_and(|port| port != 80)
+                || !target_host.is_ok_and(|name| servers.contains_key(&name)),
+            "key `plain_http.{host:?}`: {url:?} leads back to the edges; expected a host name of the plain server"
+        );
+    }
+    Ok(servers)
 }
 
 fn normalize_host(host: &str) -> anyhow::Result<String> {

@@ -93,14 +93,20 @@ pub(super) struct Ledger<'a> {
 impl Ledger<'_> {
     /// Returns the most that the client can take within its own share and its edge's.
     pub fn get_available(&self, resource: Resource) -> f64 {
+        let budget = &self.budgets[resource];
+        let edge_usage = budget.get_usage(&self.edge[resource as usize]);
+        let for_client = budget.get_available(self.get_prefix_usage(resource), SHARE_FACTOR);
+        for_client.min(budget.get_available(edge_usage, EDGE_SHARE_FACTOR))
+    }
+
+    /// Returns the usage through all edges that counts against the client's prefix at this edge.
+    pub fn get_prefix_usage(&self, resource: Resource) -> f64 {
         let (budget, index) = (&self.budgets[resource], resource as usize);
-        let [edge_usage, client_usage, prefix_usage] =
-            [&self.edge, &self.client, &self.prefix].map(|usages| budget.get_usage(&usages[index]));
+        let [client_usage, prefix_usage] =
+            [&self.client, &self.prefix].map(|usages| budget.get_usage(&usages[index]));
         let largest_usage = budget.get_usage(&self.largest[index].1);
         let ignored_usage = (largest_usage - client_usage * MAX_CLAIM_FACTOR).max(0.0);
-        let usage = (prefix_usage - ignored_usage).max(client_usage);
-        let for_client = budget.get_available(usage, SHARE_FACTOR);
-        for_client.min(budget.get_available(edge_usage, EDGE_SHARE_FACTOR))
+        (prefix_usage - ignored_usage).max(client_usage)
     }
 
     fn check_costs(&self, costs: &[(Resource, Charge, Refusal)]) -> Result<(), Refusal> {

@@ -24,7 +24,7 @@ pub struct AdmissionConfig {
     /// Such bytes allowed per second in addition, so that a site without other traffic serves them.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub passthrough_base_rate: ByteSize,
-    /// Unused allowance that can accumulate. One body at a time may exceed 3/4 of it.
+    /// Unused allowance that can accumulate. One client prefix may use 4/9 of it.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub passthrough_burst: ByteSize,
 }

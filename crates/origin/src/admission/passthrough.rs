@@ -14,9 +14,16 @@ const INITIAL_DIVISOR: u64 = 256;
 /// The reservation grows to this multiple of the bytes sent.
 const PROGRESS_FACTOR: u64 = 8;
 
+/// Sent bytes cannot be taken back, and a refill takes hours. So a prefix gets at most this fraction of
+/// the capacity, of which two fit in one edge's share: beside one flooding prefix, another gets as much
+/// as alone.
+const MAX_PREFIX_FRACTION: f64 = 4.0 / 9.0;
+/// Bodies that another server could send leave this fraction of the capacity to those that it could not.
+const OVERFLOW_HEADROOM_FRACTION: f64 = 1.0 / 16.0;
+
 /// One body at a time may be longer than this fraction of the capacity. The rest of it adds to the
 /// deficit, and the next such body waits until refills have cleared that.
-const MAX_BODY_FRACTION: f64 = 0.75;
+const MAX_BODY_FRACTION: f64 = 0.375;
 
 /// Without budget, the bodies in progress share this fraction of the base rate at this interval, so
 /// none times out. The rest refills the budget, and so reaches clients that use less.
@@ -28,11 +35,32 @@ const MIN_PROGRESS_LENGTH: u64 = 256;
 pub(super) struct OpenBodies {
     count: usize,
     has_oversized_body: bool,
+    /// The sum of their `chargeable_length`.
+    unsent_length: u64,
     /// Sent since the last report to a successor.
     pub unreported_length: u64,
 }
 
+impl Ledger<'_> {
+    fn get_available_length(&self) -> f64 {
+        let max_length = self.budgets[Passthrough].capacity * MAX_PREFIX_FRACTION;
+        (self.get_available(Passthrough)).min(max_length - self.get_prefix_usage(Passthrough))
+    }
+}
+
 impl ClientShare {
+    /// Whether a body would leave the headroom even if all bodies in progress were sent to their end.
+    /// Otherwise it should go to the site's overflow server, so that none of them slows down.
+    pub fn has_spare_passthrough_budget(&self, length: u64, now: Instant) -> bool {
+        self.update_ledger(|ledger| {
+            let capacity = ledger.budgets[Passthrough].advance_to(now).capacity;
+            let required_length = length + ledger.budgets.bodies.unsent_length;
+            required_length as f64 + capacity * OVERFLOW_HEADROOM_FRACTION
+                <= ledger.get_available_length()
+                && length as f64 <= capacity * MAX_BODY_FRACTION
+        })
+    }
+
     /// Admits a body if all of it would fit the client's share now.
     pub fn admit_body(&self, length: u64, now: Instant) -> Result<BodyPermit, Refusal> {
         let (chargeable_length, reserved_length) = self.update_ledger(|ledger| {
@@ -43,7 +71,7 @@ impl ClientShare {
                 && budget.deficit == 0.0
                 && !ledger.budgets.bodies.has_oversized_body;
             if (is_oversized && !may_be_oversized)
-                || ledger.get_available(Passthrough) < chargeable_length as f64
+                || ledger.get_available_length() < chargeable_length as f64
             {
                 return Err(Refusal::Passthrough);
             }
@@ -51,6 +79,7 @@ impl ClientShare {
                 chargeable_length.min(MIN_RESERVATION.max(length / INITIAL_DIVISOR));
             ledger.charge(Passthrough, Charge::Hold(reserved_length as f64));
             ledger.budgets.bodies.count += 1;
+            ledger.budgets.bodies.unsent_length += chargeable_length;
             ledger.budgets.bodies.has_oversized_body |= is_oversized;
             Ok((chargeable_length, reserved_length))
         })?;
@@ -68,7 +97,7 @@ impl ClientShare {
     pub fn charge_rendering(&self, length: u64, now: Instant) -> Result<(), Refusal> {
         self.update_ledger(|ledger| {
             ledger.budgets[Passthrough].advance_to(now);
-            if ledger.get_available(Passthrough) < length as f64 {
+            if ledger.get_available_length() < length as f64 {
                 return Err(Refusal::Passthrough);
             }
             ledger.charge(Passthrough, Charge::Spend(length as f64));
@@ -127,6 +156,7 @@ impl BodyPermit {
             budget.borrowed += (charged_length - covered_length) as f64;
             budget.deficit += (length - charged_length) as f64;
             ledger.budgets.bodies.unreported_length += length;
+            ledger.budgets.bodies.unsent_length -= charged_length;
             ledger.charge(Passthrough, Charge::Hold(-(covered_length as f64)));
             ledger.charge(Passthrough, Charge::Spend(covered_length as f64));
             self.extend_reservation(ledger, now);
@@ -138,7 +168,7 @@ impl BodyPermit {
         let target =
             (self.chargeable_length).min(MIN_RESERVATION.max(PROGRESS_FACTOR * self.sent_length));
         let increase = target.saturating_sub(self.reserved_length);
-        let increase = increase.min(ledger.get_available(Passthrough) as u64);
+        let increase = increase.min(ledger.get_available_length() as u64);
         ledger.charge(Passthrough, Charge::Hold(increase as f64));
         self.reserved_length += increase;
     }
@@ -149,6 +179,7 @@ impl Drop for BodyPermit {
         self.client.update_ledger(|ledger| {
             ledger.charge(Passthrough, Charge::Hold(-(self.reserved_length as f64)));
             ledger.budgets.bodies.count -= 1;
+            ledger.budgets.bodies.unsent_length -= self.chargeable_length;
             ledger.budgets.bodies.has_oversized_body &= !self.is_oversized;
         });
     }
@@ -159,8 +190,13 @@ mod tests {
     use super::*;
     use crate::admission::{Admission, AdmissionConfig};
 
+    /// Its prefix may use 5.3 GiB.
     fn create_client() -> ClientShare {
-        let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
+        let config = AdmissionConfig {
+            passthrough_burst: bytesize::ByteSize::gib(12),
+            ..AdmissionConfig::default()
+        };
+        let edge = Admission::new(&config).get_edge_share("edge");
         edge.get_client_share([192, 0, 2, 1].into())
     }
 
@@ -172,6 +208,46 @@ mod tests {
             sent_length += length;
         }
         sent_length
+    }
+
+    /// Returns the number of bodies of `length` that were sent before the first refusal.
+    fn download_until_refused(client: &ClientShare, length: u64, now: Instant) -> usize {
+        std::iter::from_fn(|| client.admit_body(length, now).ok())
+            .map(|mut permit| assert_eq!(send_up_to(&mut permit, length, now), length))
+            .count()
+    }
+
+    #[test]
+    fn prefix_gets_as_much_beside_a_flooding_prefix_as_alone() {
+        let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
+        let now = Instant::now();
+        let counts = [1, 2, 3].map(|index| {
+            let client = edge.get_client_share([10, 0, index, 1].into());
+            download_until_refused(&client, 16 << 20, now)
+        });
+        // 4/9 of 6 GiB twice, and then the rest of the edge's 16/17.
+        assert_eq!(counts, [170, 170, 21]);
+    }
+
+    #[test]
+    fn overflow_counts_unsent_bodies_and_leaves_headroom() {
+        const LENGTH: u64 = 1 << 30;
+        let (client, now) = (create_client(), Instant::now());
+        let admit_spare_bodies = || {
+            Vec::from_iter(std::iter::from_fn(|| {
+                (client.has_spare_passthrough_budget(LENGTH, now))
+                    .then(|| client.admit_body(LENGTH, now).unwrap())
+            }))
+        };
+        // Aborted bodies no longer count.
+        assert_eq!(admit_spare_bodies().len(), 4);
+        let permits = admit_spare_bodies();
+        assert_eq!(permits.len(), 4);
+        for mut permit in permits {
+            assert_eq!(send_up_to(&mut permit, LENGTH, now), LENGTH);
+        }
+        assert!(!client.has_spare_passthrough_budget(LENGTH, now));
+        assert!(client.admit_body(LENGTH, now).is_ok());
     }
 
     #[test]

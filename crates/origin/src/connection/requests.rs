@@ -251,6 +251,12 @@ impl Established {
             return StartResult::Waiting(Phase::Measuring(Box::new(response)));
         }
         response.check_listing_length();
+        if response.has_overflow_url()
+            && self.transport.get_mode() == Mode::Passthrough
+            && !(self.client).has_spare_passthrough_budget(response.body.get_length(), context.now)
+        {
+            response.redirect_to_overflow_url();
+        }
         match self.admit_response(&mut request, &mut response, lookups, context) {
             Ok(permit) => {
                 if self.get_body_mode() == Mode::Digest && request.method != "HEAD" {

@@ -4,6 +4,7 @@ mod admin;
 mod allowance;
 mod blocks;
 mod exchange;
+mod plain_http;
 mod record;
 mod statistics;
 mod usage;
@@ -40,8 +41,12 @@ impl ClientControls {
         admission: Admission,
         client: rpc::Client,
     ) -> Routes {
-        blocks::start_indexer(self.block_list.clone(), catalog.clone(), admission).merge(
-            exchange::start_exchange(self.usage.clone(), client, catalog.clone()),
-        )
+        blocks::start_indexer(self.block_list.clone(), catalog.clone(), admission.clone())
+            .merge(plain_http::create_routes(catalog.clone(), admission))
+            .merge(exchange::start_exchange(
+                self.usage.clone(),
+                client,
+                catalog.clone(),
+            ))
     }
 }
