@@ -18,7 +18,7 @@ from regressions.support.tcp_proxies import start_delay_proxy
 PACKAGE_COUNT, ROUND_TRIP_SECONDS = 100, 0.15
 
 
-@pytest.mark.bug("H131", xfail=True, strict=False)
+@pytest.mark.bug("H131")
 def test_proxy_serializes_pipeline():
     with Cluster() as cluster:
         files = {f"{index}.deb": create_content(index, 20_000) for index in range(PACKAGE_COUNT)}

@@ -1,10 +1,11 @@
-//! A loopback HTTP endpoint that fetches the configured sites in digest mode.
+//! A plain HTTP endpoint that fetches the configured sites in digest mode.
 
+mod freshness;
+mod options;
 mod pipeline;
 
-use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use anyhow::ensure;
 use axum::{
     body::Body,
     response::{IntoResponse, Response},
@@ -17,18 +18,19 @@ use http::{
 };
 use http_body_util::BodyExt;
 use hyper::{server::conn::http1, service::service_fn};
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use splitkey_http_clients::{EMPTY_ETAG, WGET_FIELD, is_intermediary_field, is_wget_revalidation};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
 };
 use url::Url;
 
-use self::pipeline::{MAX_PIPELINE_DEPTH, PipelineSlot, StartedRequest, read_requests};
-use crate::{Client, Error, client::parse_server_name, session::SiteRequest};
+pub use self::options::ProxyOptions;
+use self::pipeline::{MAX_PIPELINE_DEPTH, Pipeline, StartedRequest, read_requests};
+use crate::{Client, Error, session::SiteRequest};
 
 const FORWARDED_HEADERS: [HeaderName; 11] = [
     header::ACCEPT,
@@ -50,44 +52,57 @@ const HEAD_BUFFER_SIZE: usize = 64 << 10;
 /// With the default of several MiB, a slow client would stop the reads from the edge for longer than
 /// the edge's timeout.
 const MAX_UNSENT_LENGTH: u32 = 64 << 10;
+/// A connection without a response in progress must send a request head in this time.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Frees the connection of a machine that has vanished. One whose reader is only paused stays open.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves `sites` (each `https://HOST[:PORT]`) on `listener` until the future is dropped.
 ///
 /// A request names its site as `http://HOST/PATH` (the proxy form) or, if there are several sites, as
 /// `/HOST/PATH`. Any other path belongs to the first site.
-pub async fn serve(
+pub async fn serve(listener: TcpListener, client: Client, sites: Vec<Url>) -> anyhow::Result<()> {
+    serve_with_options(listener, client, ProxyOptions::new(sites)).await
+}
+
+/// Like [`serve`], and can admit other machines.
+pub async fn serve_with_options(
     mut listener: TcpListener,
     client: Client,
-    sites: Vec<Url>,
+    options: ProxyOptions,
 ) -> anyhow::Result<()> {
-    let address = listener.local_addr()?;
-    ensure!(
-        address.ip().is_loopback(),
-        "{address} is not a loopback address: the proxy's plain HTTP must not leave this machine"
-    );
-    for site in &sites {
-        parse_server_name(site)?;
-        ensure!(
-            site.path() == "/",
-            "site {site} has a path: expected https://HOST[:PORT]"
-        );
-    }
-    let sites: Arc<[Url]> = sites.into();
+    options.validate(listener.local_addr()?)?;
+    let create_permits = || Arc::new(Semaphore::new(options.max_connections.into()));
+    let (connection_permits, early_start_permits) = (create_permits(), create_permits());
+    let options = Arc::new(options);
     loop {
-        let (socket, _) = Listener::accept(&mut listener).await;
-        tokio::spawn(serve_connection(socket, client.clone(), sites.clone()));
+        let permit = connection_permits.clone().acquire_owned().await?;
+        let (socket, address) = Listener::accept(&mut listener).await;
+        if !options.allows_client(address.ip()) {
+            tracing::warn!("refused {address}, which is not in `allowed_networks`");
+            continue;
+        }
+        let pipeline = Pipeline::new(client.clone(), early_start_permits.clone());
+        let options = options.clone();
+        tokio::spawn(async move {
+            serve_connection(socket, pipeline, &options).await;
+            drop(permit);
+        });
     }
 }
 
 fn configure_socket(socket: SockRef) -> std::io::Result<()> {
     socket.set_tcp_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME);
+    socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
     // Some clients take an orderly close for the end of the body, but none accepts a reset. With
     // this option the kernel sends one even if the process is killed.
     socket.set_linger(Some(Duration::ZERO))
 }
 
-async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url]>) {
+async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &ProxyOptions) {
     if let Err(error) = configure_socket(SockRef::from(&socket)) {
         return tracing::warn!("cannot set the socket's options: {error}");
     }
@@ -95,11 +110,11 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
     let (head_writer, head_reader) = tokio::io::duplex(HEAD_BUFFER_SIZE);
     let (sender, started_requests) = mpsc::channel(MAX_PIPELINE_DEPTH);
     let mut started_user_agent = None;
-    let mut next_slot = PipelineSlot::default();
+    let mut request_count = 0;
     let reading = read_requests(input, head_writer, sender, |head| {
-        let (request, _) = create_site_request(head, &sites, &mut started_user_agent).ok()?;
-        let slot = next_slot.take_and_advance();
-        Some(StartedRequest::start(&client, request, slot))
+        let (request, _) = create_site_request(head, options, &mut started_user_agent).ok()?;
+        request_count += 1;
+        Some(pipeline.start_request(request, request_count - 1))
     });
     let started_requests = Mutex::new(started_requests);
     let user_agent = Mutex::new(None);
@@ -110,8 +125,8 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
         let has_etag_trailer = needs_etag_trailer(&head)
             && head.version == Version::HTTP_11
             && head.headers.contains_key(header::TE);
-        let request = create_site_request(&head, &sites, &mut user_agent.lock());
-        let response = handle_request(request, started, &client);
+        let request = create_site_request(&head, options, &mut user_agent.lock());
+        let response = handle_request(request, started, &pipeline);
         async move {
             Ok::<_, Infallible>(match has_etag_trailer {
                 true => move_etag_to_trailer(response.await),
@@ -120,8 +135,13 @@ async fn serve_connection(mut socket: TcpStream, client: Client, sites: Arc<[Url
         }
     });
     let stream = TokioIo::new(tokio::io::join(head_reader, output));
+    let serving = http1::Builder::new()
+        .half_close(true)
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .serve_connection(stream, service);
     let is_failed = tokio::select! {
-        result = http1::Builder::new().half_close(true).serve_connection(stream, service) => result.is_err_and(|error| !error.is_parse()),
+        result = serving => result.is_err_and(|error| !error.is_parse() && !error.is_timeout()),
         Err(_) = reading => true,
     };
     if !is_failed && let Err(error) = SockRef::from(&socket).set_linger(None) {
@@ -155,7 +175,7 @@ fn move_etag_to_trailer(mut response: Response) -> Response {
 /// previous request.
 fn create_site_request(
     head: &Parts,
-    sites: &[Url],
+    options: &ProxyOptions,
     user_agent: &mut Option<HeaderValue>,
 ) -> Result<(SiteRequest, String), Box<Response>> {
     if ![Method::GET, Method::HEAD].contains(&head.method) {
@@ -165,8 +185,9 @@ fn create_site_request(
             .into_response()
             .into());
     }
-    let (site, path_prefix) = map_request(head, sites).ok_or_else(|| {
-        let message = "this proxy serves only its configured sites\n";
+    let (site, path_prefix) = map_request(head, options).ok_or_else(|| {
+        let message =
+            "this proxy serves only its configured `sites`, at its addresses and `host_names`\n";
         (StatusCode::FORBIDDEN, message).into_response()
     })?;
     let path = &head.uri.path()[path_prefix.len()..];
@@ -205,19 +226,13 @@ fn create_site_request(
 }
 
 /// Returns the request's site, and the prefix of its path that names it.
-fn map_request<'a>(head: &'a Parts, sites: &'a [Url]) -> Option<(&'a Url, &'a str)> {
-    let path = head.uri.path();
+fn map_request<'a>(head: &'a Parts, options: &'a ProxyOptions) -> Option<(&'a Url, &'a str)> {
+    let (path, sites) = (head.uri.path(), &options.sites);
     let (site, prefix_length) = if let Some(authority) = head.uri.authority() {
         (find_site(sites, authority.as_str())?, 0)
     } else {
-        // Another host name means that a web page reached this port by DNS rebinding.
         let authority = Authority::try_from(head.headers.get(header::HOST)?.as_bytes()).ok()?;
-        let host = authority.host().trim_matches(['[', ']']);
-        if host != "localhost"
-            && !host
-                .parse()
-                .is_ok_and(|address: IpAddr| address.is_loopback())
-        {
+        if !options.is_own_host(authority.host()) {
             return None;
         }
         let first_segment = path.split('/').nth(1)?;
@@ -247,14 +262,14 @@ fn find_site<'a>(sites: &'a [Url], authority: &str) -> Option<&'a Url> {
 async fn handle_request(
     request: Result<(SiteRequest, String), Box<Response>>,
     started: Option<StartedRequest>,
-    client: &Client,
+    pipeline: &Pipeline,
 ) -> Response {
     let (request, path_prefix) = match request {
         Ok(request) => request,
         Err(response) => return *response,
     };
     let url = request.url.clone();
-    let mut response = match StartedRequest::finish(started, client, request).await {
+    let mut response = match pipeline.finish_request(started, request).await {
         Ok(response) => response,
         Err(error) => {
             tracing::warn!(%url, "{error}");

@@ -12,28 +12,29 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
-use futures::{FutureExt, StreamExt, stream};
-use http::{HeaderMap, Method, Request, Response, StatusCode, header, request::Parts};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use http::{Method, Request, Response, header, request::Parts};
+use parking_lot::Mutex;
 use splitkey_link::digest::TOKEN_LIFETIME;
 use splitkey_store::GROUP_SIZE;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::{mpsc, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::timeout,
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use super::needs_etag_trailer;
+use super::{
+    freshness::{Deadline, Progress, Validators, WaitingResponses},
+    needs_etag_trailer,
+};
 use crate::{
     Body, Client, Error,
     session::{ByteStream, SiteRequest},
 };
 
 /// Requests of one connection that are started before their turn. Each takes a session.
-pub(super) const MAX_PIPELINE_DEPTH: usize = 16;
-/// A response that arrived before its turn, or whose request is older than this at its turn, is sent
-/// only if its version is still current.
-const MAX_UNVALIDATED_AGE: Duration = Duration::from_secs(2);
+pub(super) const MAX_PIPELINE_DEPTH: usize = 32;
 /// Leaves half of a read token's lifetime for the revalidation and the request to the edge.
 const MAX_TOKEN_AGE: Duration = Duration::from_secs(TOKEN_LIFETIME.as_secs() / 2);
 /// Bodies share the link, and release nothing before a whole group. So only as many are read ahead
@@ -56,9 +57,9 @@ struct ReadWindow {
     discard_signals: BTreeMap<usize, CancellationToken>,
 }
 
-/// A request's position in its connection's [`ReadWindow`]. The default is the current one.
+/// A request's position in its connection's [`ReadWindow`].
 #[derive(Clone, Default)]
-pub(super) struct PipelineSlot {
+struct PipelineSlot {
     window: watch::Sender<ReadWindow>,
     index: usize,
     is_reading: Arc<AtomicBool>,
@@ -66,17 +67,6 @@ pub(super) struct PipelineSlot {
 }
 
 impl PipelineSlot {
-    /// Returns this slot, and replaces it with the following one.
-    pub fn take_and_advance(&mut self) -> Self {
-        let next = Self {
-            window: self.window.clone(),
-            index: self.index + 1,
-            is_reading: Arc::default(),
-            discard_signal: CancellationToken::new(),
-        };
-        std::mem::replace(self, next)
-    }
-
     async fn wait_until(&self, condition: impl FnMut(&ReadWindow) -> bool) {
         (self.window.subscribe().wait_for(condition).await).expect("the slot holds a sender");
     }
@@ -142,103 +132,155 @@ impl PipelineSlot {
     }
 }
 
-/// A request that is in progress. Its body is asked for when its slot is in the window.
-pub(super) struct StartedRequest {
-    request: SiteRequest,
-    response: AbortOnDropHandle<Result<Response<ByteStream>, Error>>,
-    start_time: Instant,
-    slot: PipelineSlot,
+/// The requests of one local connection.
+#[derive(Clone)]
+pub(super) struct Pipeline {
+    client: Client,
+    /// Shared by all connections. Each request that starts before its turn holds one until then.
+    early_start_permits: Arc<Semaphore>,
+    window: watch::Sender<ReadWindow>,
+    progress: Arc<Mutex<Progress>>,
+    waiting_responses: Arc<Mutex<WaitingResponses>>,
 }
 
-impl StartedRequest {
-    pub fn start(client: &Client, request: SiteRequest, slot: PipelineSlot) -> Self {
-        let response = send_request(client.clone(), request.clone(), slot.clone());
+/// A request whose turn has not come. Its body is asked for when its slot is in the window.
+pub(super) struct StartedRequest {
+    request: SiteRequest,
+    slot: PipelineSlot,
+    /// `None` if there was no permit.
+    early_start: Option<EarlyStart>,
+}
+
+struct EarlyStart {
+    response: AbortOnDropHandle<Result<Response<ByteStream>, Error>>,
+    time: Instant,
+    deadline: Deadline,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Pipeline {
+    pub fn new(client: Client, early_start_permits: Arc<Semaphore>) -> Self {
         Self {
-            request,
-            response: AbortOnDropHandle::new(tokio::spawn(response)),
-            start_time: Instant::now(),
-            slot,
+            client,
+            early_start_permits,
+            window: watch::Sender::default(),
+            progress: Arc::default(),
+            waiting_responses: Arc::default(),
         }
     }
 
-    /// Whether the body was discarded, or the edge may refuse its token.
-    fn is_expired(&self) -> bool {
-        self.slot.discard_signal.is_cancelled()
-            || (!self.slot.is_reading.load(Ordering::Relaxed)
-                && self.start_time.elapsed() >= MAX_TOKEN_AGE)
+    fn create_slot(&self, index: usize) -> PipelineSlot {
+        PipelineSlot {
+            window: self.window.clone(),
+            index,
+            ..PipelineSlot::default()
+        }
+    }
+
+    /// `index` counts the connection's earlier requests.
+    pub fn start_request(&self, request: SiteRequest, index: usize) -> StartedRequest {
+        let (slot, time) = (self.create_slot(index), Instant::now());
+        let permit = self.early_start_permits.clone().try_acquire_owned();
+        let early_start = permit.ok().map(|permit| {
+            let response = self.clone().send_request(request.clone(), slot.clone());
+            EarlyStart {
+                deadline: self.progress.lock().create_deadline(time),
+                response: AbortOnDropHandle::new(tokio::spawn(response)),
+                time,
+                _permit: permit,
+            }
+        });
+        StartedRequest {
+            request,
+            slot,
+            early_start,
+        }
     }
 
     /// Returns the response to `request`, whose turn has come.
-    pub async fn finish(
-        started: Option<Self>,
-        client: &Client,
+    pub async fn finish_request(
+        &self,
+        started: Option<StartedRequest>,
         request: SiteRequest,
     ) -> Result<Response<ByteStream>, Error> {
-        let is_expired = started.as_ref().is_some_and(Self::is_expired);
-        let mut slot =
-            (started.as_ref()).map_or_else(PipelineSlot::default, |started| started.slot.clone());
-        (slot.window).send_modify(|window| window.current_index = slot.index);
-        match started.filter(|started| started.request == request) {
-            Some(started)
-                if !started.response.is_finished()
-                    && started.start_time.elapsed() < MAX_UNVALIDATED_AGE =>
-            {
-                return join_task(started.response).await;
+        let index = match &started {
+            Some(started) => started.slot.index,
+            None => self.window.borrow().current_index,
+        };
+        let early_response = match started.filter(|started| started.request == request) {
+            Some(StartedRequest {
+                slot,
+                early_start: Some(early_start),
+                ..
+            }) => self.take_early_response(early_start, &slot).await,
+            _ => None,
+        };
+        self.waiting_responses
+            .lock()
+            .remove_responses_before(index + 1);
+        let response = match early_response {
+            Some(response) => response,
+            None => {
+                (self.window).send_modify(|window| window.current_index = index);
+                (self.clone().send_request(request, self.create_slot(index))).await
             }
-            Some(started) => {
-                if let Ok(response) = join_task(started.response).await
-                    && !is_expired
-                    && is_current(client, &request, response.status(), response.headers()).await
-                {
-                    return Ok(response);
-                }
-            }
-            None => {}
+        };
+        let progress = self.progress.clone();
+        let record_chunk =
+            move |chunk: &Bytes| (progress.lock()).record_sent(chunk.len() as u64, Instant::now());
+        Ok(response?.map(|body| body.inspect_ok(record_chunk).boxed()))
+    }
+
+    /// Makes `slot` the current one. Returns `None` if its request must be sent again.
+    async fn take_early_response(
+        &self,
+        start: EarlyStart,
+        slot: &PipelineSlot,
+    ) -> Option<Result<Response<ByteStream>, Error>> {
+        let now = Instant::now();
+        // The body was discarded, or the edge may refuse its token.
+        let is_expired = slot.discard_signal.is_cancelled()
+            || (!slot.is_reading.load(Ordering::Relaxed) && now - start.time >= MAX_TOKEN_AGE);
+        (self.window).send_modify(|window| window.current_index = slot.index);
+        if !start.response.is_finished() && !start.deadline.is_too_old(now) {
+            return Some(join_task(start.response).await);
         }
-        slot.discard_signal = CancellationToken::new();
-        send_request(client.clone(), request, slot).await
+        let response = join_task(start.response)
+            .await
+            .ok()
+            .filter(|_| !is_expired)?;
+        if self.progress.lock().meets_deadline(start.deadline, now) {
+            return Some(Ok(response));
+        }
+        let revalidation = self.waiting_responses.lock().take_revalidation(
+            slot.index,
+            &self.client,
+            &self.progress.lock(),
+            Instant::now(),
+        )?;
+        let validators = join_task(revalidation).await?;
+        (Some(validators) == Validators::from_response(&response)).then_some(Ok(response))
+    }
+
+    async fn send_request(
+        self,
+        request: SiteRequest,
+        slot: PipelineSlot,
+    ) -> Result<Response<ByteStream>, Error> {
+        let start_time = Instant::now();
+        let response = self.client.send_site_request(request.clone()).await?;
+        let length = (response.headers().get(header::CONTENT_LENGTH))
+            .and_then(|value| value.to_str().ok()?.parse().ok())
+            .unwrap_or_default();
+        if request.method == Method::GET && Validators::from_response(&response).is_some() {
+            (self.waiting_responses.lock()).add_response(slot.index, request, length);
+        }
+        Ok(response.map(|body| start_reading(body, length, start_time, slot)))
     }
 }
 
 async fn join_task<T>(task: AbortOnDropHandle<T>) -> T {
     (task.await).unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-}
-
-/// Whether a response to `request` has a body, and that of the version that the site serves now.
-async fn is_current(
-    client: &Client,
-    request: &SiteRequest,
-    status: StatusCode,
-    headers: &HeaderMap,
-) -> bool {
-    let get_validators = |headers: &HeaderMap| {
-        let last_modified = headers.get(header::LAST_MODIFIED).cloned();
-        Some((headers.get(header::ETAG)?.clone(), last_modified))
-    };
-    let validators = get_validators(headers);
-    if request.method != Method::GET || !status.is_success() || validators.is_none() {
-        return false;
-    }
-    let head = client.send_site_request(SiteRequest {
-        method: Method::HEAD,
-        ..request.clone()
-    });
-    (head.await).is_ok_and(|head| {
-        head.status().is_success() && get_validators(head.headers()) == validators
-    })
-}
-
-async fn send_request(
-    client: Client,
-    request: SiteRequest,
-    slot: PipelineSlot,
-) -> Result<Response<ByteStream>, Error> {
-    let start_time = Instant::now();
-    let response = client.send_site_request(request).await?;
-    let length = (response.headers().get(header::CONTENT_LENGTH))
-        .and_then(|value| value.to_str().ok()?.parse().ok())
-        .unwrap_or_default();
-    Ok(response.map(|body| start_reading(body, length, start_time, slot)))
 }
 
 /// Reads the first chunk in the background, so that the edge fills and sends the content meanwhile.
