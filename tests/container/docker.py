@@ -2,7 +2,7 @@
 """Stands in for `docker build`, `run` and `stop`, with overlay mounts, namespaces and chroot.
 
 It knows only the instructions and options that the project uses, and fails on any other. Containers share the
-caller's network. Its state is in the directory STATE_DIRECTORY, where `bases/NAME` is the root of the image NAME.
+caller's network. Its state is in the directory STATE_DIRECTORY, where `bases/NAME-TAG` is the root of the image NAME:TAG.
 """
 
 import argparse
@@ -88,7 +88,7 @@ def build_stage(stages, name, context):
     if parent in stages:
         image = build_stage(stages, parent, context)
     else:
-        layers = [str(STATE / "bases" / Path(parent).name)]
+        layers = [str(STATE / "bases" / Path(parent).name.replace(":", "-"))]
         image = {
             "layers": layers,
             "user": "0:0",
