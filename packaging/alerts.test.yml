@@ -43,6 +43,7 @@ tests:
       - { series: 'splitkey_origin_edges{state="up"}', values: 200x60 }
       - { series: 'splitkey_origin_edges{state="down"}', values: 100x60 }
       - { series: splitkey_origin_missing_blobs, values: 1x60 }
+      - { series: splitkey_edge_cache_disk_up, values: 0x60 }
       - { series: splitkey_edge_cache_write_errors_total, values: 0+1x60 }
       - { series: splitkey_edge_cache_corrupt_segments_total, values: 0x60 }
       - { series: splitkey_origin_certificate_expiry_timestamp_seconds, values: 86400x60 }
@@ -51,7 +52,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{ labels: "{}", value: 19 }]
+        exp_samples: [{ labels: "{}", value: 20 }]
     alert_rule_test:
       - alertname: SplitkeyOriginShareHigh
         eval_time: 1h

@@ -98,6 +98,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} cannot repair {{ $value }} blobs." }
 
+      - alert: SplitkeyEdgeDiskDown
+        expr: splitkey_edge_cache_disk_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} runs without its cache disk {{ $labels.directory }}." }
+
       - alert: SplitkeyEdgeDiskErrors
         expr: increase(splitkey_edge_cache_write_errors_total[1h]) + increase(splitkey_edge_cache_corrupt_segments_total[1h]) > 10 or increase(splitkey_edge_cache_read_timeouts_total[1h]) > 10
         labels: { severity: warning }

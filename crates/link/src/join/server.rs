@@ -1,9 +1,6 @@
 //! An origin's side of the exchange, which bounds what a stranger can cost it.
 
-use std::{
-    net::{IpAddr, Ipv6Addr},
-    time::Instant,
-};
+use std::{net::IpAddr, time::Instant};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
@@ -13,15 +10,15 @@ use super::{
     EXCHANGE_TIMEOUT, JoinError, JoinReply, JoinRequest, MAX_REQUEST_LENGTH, read_message,
     write_message,
 };
-use crate::{Rate, RateLimiter, ServerStream};
+use crate::{Rate, RateLimiter, ServerStream, frame::ClientPrefix};
 
-/// For each IPv4 address or IPv6 /64 prefix.
+/// For each [`ClientPrefix`].
 const REQUEST_RATE: Rate = Rate::new(5, 100);
 const MAX_NETWORK_COUNT: usize = 16_384;
 
 pub struct JoinServer {
     handle_request: Box<dyn Fn(JoinRequest) -> BoxFuture<'static, JoinReply> + Send + Sync>,
-    limiters: Mutex<quick_cache::unsync::Cache<IpAddr, RateLimiter>>,
+    limiters: Mutex<quick_cache::unsync::Cache<ClientPrefix, RateLimiter>>,
 }
 
 impl JoinServer {
@@ -41,7 +38,7 @@ impl JoinServer {
             let reply = match is_within_rate {
                 true => (self.handle_request)(request).await,
                 false => Err(JoinError::Unavailable(format!(
-                    "over {} join requests per second from this address",
+                    "over {} join requests per second from this network",
                     REQUEST_RATE.per_second
                 ))),
             };
@@ -53,10 +50,7 @@ impl JoinServer {
     }
 
     fn try_record_request(&self, address: IpAddr) -> bool {
-        let network = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+        let network = ClientPrefix::new(address);
         let (mut limiters, now) = (self.limiters.lock(), Instant::now());
         let mut limiter =
             (limiters.get(&network).copied()).unwrap_or(RateLimiter::new(REQUEST_RATE, now));

@@ -15,14 +15,14 @@ use rustix::{
     net::{
         self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags,
         SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags,
-        SocketType, UCred,
+        SocketType,
     },
-    process::geteuid,
+    process::{Pid, geteuid},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::Interest,
-    net::UnixStream,
+    net::{UnixStream, unix::UCred},
     time::{sleep, timeout},
 };
 
@@ -132,9 +132,9 @@ impl ControlListener {
     async fn try_receive_request(&self) -> anyhow::Result<(ControlStream, Request)> {
         let accept = || Ok(net::accept_with(&self.0, FLAGS)?);
         let stream = ControlStream::new(self.0.async_io(Interest::READABLE, accept).await?)?;
-        let user = stream.peer.uid;
-        if !user.is_root() && user != geteuid() {
-            let error = format!("user {} is neither root nor the node's user", user.as_raw());
+        let user = stream.peer.uid();
+        if user != 0 && user != geteuid().as_raw() {
+            let error = format!("user {user} is neither root nor the node's user");
             // Closing a socket with unread input would replace the reply with a reset.
             let _ = timeout(REFUSAL_DELAY, stream.receive::<Request>()).await;
             stream.send_reply(Err(error.clone())).await;
@@ -152,10 +152,16 @@ pub struct ControlStream {
 
 impl ControlStream {
     pub fn new(socket: OwnedFd) -> io::Result<Self> {
+        let socket = register_socket(socket)?;
         Ok(Self {
-            peer: net::sockopt::socket_peercred(&socket)?,
-            socket: register_socket(socket)?,
+            peer: socket.peer_cred()?,
+            socket,
         })
+    }
+
+    /// Returns `None` for a process outside this PID namespace, such as one in another container.
+    pub fn get_peer_pid(&self) -> Option<Pid> {
+        Pid::from_raw(self.peer.pid()?)
     }
 
     fn connect_to(address: &ControlAddress) -> anyhow::Result<Self> {
@@ -165,7 +171,7 @@ impl ControlStream {
         ensure!(
             address.trusts_listener(&stream.peer),
             "the control socket belongs to user {}, who does not own the configuration",
-            stream.peer.uid.as_raw()
+            stream.peer.uid()
         );
         Ok(stream)
     }

@@ -176,12 +176,10 @@ impl Predecessor {
 
     pub async fn take_sockets(&mut self, name: &str) -> anyhow::Result<Inheritance> {
         let stream = Arc::new(ControlStream::connect(&self.config_file)?);
-        let (user, own_user) = (stream.peer.uid, geteuid());
+        let (user, own_user) = (stream.peer.uid(), geteuid().as_raw());
         ensure!(
             user == own_user,
-            "the running node has user {}, but this process has {}",
-            user.as_raw(),
-            own_user.as_raw()
+            "the running node has user {user}, but this process has {own_user}"
         );
         self.stream = Some(stream.clone());
         stream

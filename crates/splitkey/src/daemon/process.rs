@@ -336,8 +336,8 @@ impl<D: Daemon> Process<D> {
         };
         let result = result.unwrap_or_else(|_| {
             // It would otherwise start to serve beside this process once it is unblocked.
-            if !releases_first {
-                rustix::process::kill_process(successor.peer.pid, rustix::process::Signal::KILL)?;
+            if !releases_first && let Some(pid) = successor.get_peer_pid() {
+                rustix::process::kill_process(pid, rustix::process::Signal::KILL)?;
             }
             anyhow::bail!(
                 "the new process did not start within {report_timeout:?}; check its disks"
@@ -390,9 +390,9 @@ impl<D: Daemon> Process<D> {
     }
 
     async fn release_to(&self, successor: &ControlStream) {
-        notify_service_manager(NotifyState::MainPid(
-            successor.peer.pid.as_raw_nonzero().get() as u32,
-        ));
+        if let Some(pid) = successor.get_peer_pid() {
+            notify_service_manager(NotifyState::MainPid(pid.as_raw_nonzero().get() as u32));
+        }
         self.predecessors.lock().clear();
         self.listeners.release();
         self.node.hand_over().await;

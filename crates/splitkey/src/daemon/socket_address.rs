@@ -16,9 +16,10 @@ use std::{
 use anyhow::Context;
 use rustix::{
     fs::{Mode, OFlags},
-    net::{SocketAddrUnix, UCred},
+    net::SocketAddrUnix,
     process::geteuid,
 };
+use tokio::net::unix::UCred;
 
 pub struct ControlAddress {
     config_file: PathBuf,
@@ -61,12 +62,12 @@ impl ControlAddress {
     /// Whether `listener` is root, this process's user, or a user who controls the configuration.
     pub fn trusts_listener(&self, listener: &UCred) -> bool {
         let controls = |metadata: fs::Metadata| {
-            metadata.uid() == listener.uid.as_raw()
-                || (metadata.gid() == listener.gid.as_raw()
+            metadata.uid() == listener.uid()
+                || (metadata.gid() == listener.gid()
                     && Mode::from_raw_mode(metadata.mode()).contains(Mode::WGRP))
         };
-        listener.uid.is_root()
-            || listener.uid == geteuid()
+        listener.uid() == 0
+            || listener.uid() == geteuid().as_raw()
             || self.directory.metadata().is_ok_and(controls)
             || self.config_file.metadata().is_ok_and(controls)
     }
