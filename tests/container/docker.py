@@ -149,6 +149,7 @@ def run_container(arguments):
     image = json.loads((STATE / f"image-{arguments.image}.json").read_text())
     assert image["user"] != "0:0", f"{arguments.image} runs as root"
     root, _ = mount_overlay(image["layers"])
+    (root / "etc/hosts").write_text("127.0.0.1 localhost\n")
     for source, destination in (volume.split(":") for volume in arguments.volume):
         mount_point, source = Path(f"{root}{destination}"), STATE / "volumes" / source
         mount_point.mkdir(parents=True, exist_ok=True)

@@ -150,6 +150,8 @@ def test_token_ends_with_its_time_its_successor_its_edge_or_its_author(cluster):
     run_checked(cluster, "revoke", "stolen")
     assert_refused(cluster, token, "accomplice", "the credential that issued the token is revoked")
 
+
+def test_publisher_cannot_invite(cluster):
     output = cluster.directory / "mirror"
     run_checked(cluster, "enroll", "mirror", "--role", "publisher", "--prefix", "/", "--output", output)
     result = cluster.run_command("edges invite", "other", "--address", "127.0.0.1", config=output / "admin.toml")
