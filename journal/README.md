@@ -29,6 +29,7 @@ seen once) and T (faults of the tests).
 - [The edge on real traffic](edge-efficiency.md)
 - [Reading clients on the origins' schedule](read-schedule.md)
 - [The edge cache](edge-cache.md)
+- [Edges that another company runs: tokens, weights, several disks and containers](partner-edges.md)
 - [Peer fill](peer-fill.md)
 - [Fill that knows distance](fill-placement.md)
 - [The edge's cold path: one scheduler, packs for everything, holders](fill-scheduler.md)

@@ -59,3 +59,6 @@ An independent review on paper, before the code, found these.
 
 No container engine was available. `tests/container/docker.py` interprets the file's instructions on a Debian root from mmdebstrap, and runs each image's
 entry point as process 1, as its user, with one capability. That leaves the official base images, and an engine's own behaviour such as its seccomp profile, untested.
+
+The test found two faults. The proxy, as process 1, ignored SIGTERM, so the images start through tini. And `reload` failed across PID namespaces, where
+the kernel reports the peer's process ID as 0, which rustix's type cannot hold.
