@@ -17,6 +17,8 @@ The token pins the CA by its subject and public key, which is all that rustls ne
 verifier. The claim records the public key, not a flag, so a retry with the key that is already on the edge's disk succeeds. The origin signs before it
 proposes the claim and replies after it, so a malformed key spends no token, and no certificate exists for a key that lost the race.
 
+With three origins on loopback and a development build, a token has about 330 characters, and `invite` takes 30 ms, `join` 100 ms and `list` 15 ms, with 5 edges or 305.
+
 ## Draining and weights
 
 An origin sets a drained edge's `is_draining` in its heartbeats. DNS servers and edges of 0.4.0 therefore honour a drain, and the edge cannot ignore it.
