@@ -111,19 +111,16 @@ impl Session {
         {
             self.opening_edge = Some(AbortOnDropHandle::new(tokio::spawn(self.open_edge())));
         }
-        let mut builder = Request::builder()
-            .method(method)
-            .uri(target)
-            .header(
-                header::HOST,
-                &url[Position::BeforeHost..Position::AfterPort],
-            )
-            .header(
-                header::USER_AGENT,
-                concat!("splitkey/", env!("CARGO_PKG_VERSION")),
-            );
-        if let Some(defaults) = builder.headers_mut() {
-            defaults.extend(headers.clone());
+        let mut builder = Request::builder().method(method).uri(target).header(
+            header::HOST,
+            &url[Position::BeforeHost..Position::AfterPort],
+        );
+        // An origin recognizes a proxy's client by the order of its fields, so the default comes last.
+        if let Some(fields) = builder.headers_mut() {
+            const USER_AGENT: &str = concat!("splitkey/", env!("CARGO_PKG_VERSION"));
+            fields.extend(headers.clone());
+            (fields.entry(header::USER_AGENT))
+                .or_insert(http::HeaderValue::from_static(USER_AGENT));
         }
         exchange_messages(&mut self.site, builder).await
     }

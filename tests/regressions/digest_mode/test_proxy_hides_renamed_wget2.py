@@ -11,7 +11,7 @@ from regressions.support.cluster import MIB, create_content
 from regressions.support.programs import run_program, start_splitkey_proxy
 
 
-@pytest.mark.bug("W55", xfail=True, strict=False)
+@pytest.mark.bug("W55")
 def test_proxy_hides_renamed_wget2(cluster):
     content, path = create_content(1, 3 * MIB), cluster.directory / "image"
     cluster.publish_files({"image": content})
