@@ -21,6 +21,7 @@ seen once) and T (faults of the tests).
 - [The verified stream and the blob store](verified-stream.md)
 - [Sending a small blob with its tags](push.md)
 - [Digest mode](digest-mode.md)
+- [A proxy that a build farm shares, and its pipelines](shared-proxy.md)
 
 ## Edges and fill
 
@@ -41,6 +42,7 @@ seen once) and T (faults of the tests).
 ## Overload and failures
 
 - [Admission control](admission.md)
+- [Clients that edges cannot serve: a fair passthrough budget, overflow and plain HTTP](passthrough-fairness.md)
 - [Goodput under overload](overload.md)
 - [Charging what a request costs](resource-limits.md)
 - [Moving downloads, and balancing origins by committed demand](balancing.md)

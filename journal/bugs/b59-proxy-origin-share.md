@@ -5,4 +5,5 @@
 - **Attempt.** 5% of such a file is 800 bytes. A conditional `HEAD`, sent by a script, got 239 bytes instead of 376, which would leave 7.0%. Also removing those 79 bytes would leave 6.5%. Neither was adopted. Dropping the revalidation would bring back stale responses, which are worse.
 - **No fix in the proxy alone exists.** Each response needs a message from an origin after its turn has come (W16), and a manifest. One message serves as both only if the request waits for its turn, which ends the overlap of fills, and the manifest's 830 bytes are still 5.2%.
 - **What a fix needs.** A protocol change: a binary manifest with fewer fields, or one revalidation for a whole pipeline.
+- **Since [H131](h131-proxy-serializes-pipeline.md)'s fix** such a pipeline needs no revalidation, and the share is 5.2%, that of the manifests alone. Dropping `Date` would pass the test at 16 kB, but leave the promise broken from 8 to 15 kB, so it was not done.
 - **Test.** `scripts/test-regressions B59`, expected to fail.

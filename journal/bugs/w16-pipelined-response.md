@@ -13,3 +13,5 @@ gets one tag. No window closes the gap: the sockets took 495 kB of the script's 
 for any time, at any server. A window of zero would only add a round trip and a fill to each package (see [pipelines](../pipelines.md)).
 
 No server can recall bytes that a client's socket has taken, so nginx has the same limit.
+
+The proxy now has the same limit, for at most 2 s: rechecking every response caused [H131](h131-proxy-serializes-pipeline.md).

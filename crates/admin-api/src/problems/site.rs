@@ -149,7 +149,7 @@ fn check_refusals(status: &SiteStatus) -> Option<Problem> {
             .is_some_and(|latest| latest.refused_requests == 0);
     problem.action = match main_reason {
         "passthrough" => {
-            "Clients without a CBC suite have used up their budget. Raise `admission.passthrough_percent` or `admission.passthrough_burst`."
+            "Clients without a CBC suite have used up their budget. Raise `admission.passthrough_percent` or `admission.passthrough_burst`, or set `overflow_redirect`."
         }
         "uplink" => "Add origins, or raise `admission.uplink_megabits_per_second`.",
         "tag_work" | "handshakes" => "The origins are at their limit. Add origins or cores.",

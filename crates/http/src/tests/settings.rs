@@ -332,6 +332,29 @@ fn location_matches_whether_or_not_it_is_percent_encoded() {
 #[test]
 fn invalid_settings_name_the_cause() {
     for (text, expected) in [
+        (
+            "location = [{ prefix = '/a', overflow_redirect = 'http://b' }]",
+            "https://HOST",
+        ),
+        (
+            "location = [{ prefix = '/a', overflow_redirect = 'https://b/?c' }]",
+            "https://HOST",
+        ),
+        (
+            "location = [{ path = '/a', overflow_redirect = 'https://b' }]",
+            "with `prefix`",
+        ),
+        ("plain_http = { a = 'https://b' }", "http://HOST"),
+        ("plain_http = { a = \"http://b\\r\\nC: d\" }", "http://HOST"),
+        ("plain_http = { 'a:80' = 'http://b' }", "without a port"),
+        (
+            "plain_http = { a = 'http://b', A = 'http://c' }",
+            "is repeated",
+        ),
+        (
+            "plain_http = { a = 'http://B:80', b = 'http://c' }",
+            "leads back",
+        ),
         ("location = [{ prefix = '/a/*' }]", "wildcards and queries"),
         ("location = [{ path = '/a?b=c' }]", "wildcards and queries"),
         ("location = [{ path = '/100%' }]", "invalid percent escape"),

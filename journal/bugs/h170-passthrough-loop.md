@@ -1,0 +1,5 @@
+# H170: one address that looped on passthrough failed other prefixes' installs
+
+- **Found by:** an independent test, in which 31 of 43 uv installs got 503.
+- **Cause, fix and cost:** see [Clients that edges cannot serve](../passthrough-fairness.md#the-budget).
+- **Test:** `H170`, which also covers `overflow_redirect` and the shared proxy.
