@@ -5,6 +5,7 @@ Release 0.4.0 guessed the site from the origins' names, so each scenario here en
 
 import collections
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -337,3 +338,46 @@ def test_backup_without_an_identity_replaces_the_site_repeatedly():
             wait_for_content(cluster, b"old")
             wait_for_log(cluster.edges[0], get_cluster_status(cluster)["identity"]["id"])
             publish_package(cluster, b"lost")
+
+
+@pytest.mark.bug("H48")
+def test_epoch_in_the_future_is_overcome_with_the_epoch_that_status_prints():
+    with ConsensusCluster(1) as cluster:
+        backup_directory = back_up_old_package(cluster)
+        options = ["--accept-data-loss", "--replace-site"]
+        run_checked(cluster, "recover", *options, "--after-epoch", 2**52)
+        wait_for_log(cluster.edges[0], f"(epoch {2**52 + 1})")
+        restore_site(cluster, backup_directory)
+        epoch = re.search(r"follows cluster \w+ \(epoch (\d+)\)", wait_for_mismatch(cluster)["message"])[1]
+        assert set(count_responses(cluster)) == {None}
+        run_checked(cluster, "recover", *options, "--after-epoch", epoch)
+        wait_for_content(cluster, b"old")
+
+
+@pytest.mark.bug("H95")
+def test_forced_recovery_ignores_the_longer_log_of_another_cluster():
+    with ConsensusCluster(4) as cluster:
+        survivor, *lost_origins, spare = cluster.origins
+        publish_package(cluster, b"site")
+        run_checked(cluster, "origins remove", spare["name"])
+        for origin in [survivor, *lost_origins]:
+            cluster.delete_origin_entry(origin["config"], spare["name"])
+        site_config = cluster.create_admin_config([survivor])
+        config = isolate_origins(cluster, [spare])
+        cluster.start_node(spare)
+        run_checked(cluster, "bootstrap", "--first", config=config)
+
+        def get_log_index(config):
+            origins = json.loads(run_checked(cluster, "origins list", "--json", config=config).stdout)["origins"]
+            return max(origin["last_log_index"] or 0 for origin in origins if origin["role"] != "nonmember")
+
+        while (index := get_log_index(config)) <= get_log_index(site_config):
+            publish_package(cluster, b"%d" % index, config)
+        kinds = [problem["kind"] for problem in get_cluster_status(cluster)["problems"]]
+        assert "other_cluster" in kinds, kinds
+        for origin in lost_origins:
+            cluster.kill_node(origin)
+        names = ",".join(origin["name"] for origin in lost_origins)
+        result = cluster.run_command("recover", "--without", names, "--accept-data-loss")
+        assert result.returncode == 0 and f"log of {survivor['name']}" in result.output, result.output
+        wait_for_content(cluster, b"site")

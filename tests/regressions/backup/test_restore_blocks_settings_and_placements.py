@@ -42,7 +42,7 @@ def test_restore_blocks_settings_and_placements():
         run_checked(cluster, "edges set", "edge-0", "--region", "europe")
         if not IS_CONTROL:
             run_checked(cluster, "backup", cluster.directory / "backup")
-            restore_site(cluster, cluster.directory / "backup")
+            restore_site(cluster, cluster.directory / "backup", purpose=() if IS_UPGRADE else ("--replace-site",))
         if IS_UPGRADE:
             upgrade_stopped_site(cluster, BINARY)
         for attempt in range(5):

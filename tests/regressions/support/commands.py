@@ -104,11 +104,11 @@ def erase_origins(cluster):
         shutil.rmtree(origin["data_directory"])
 
 
-def restore_site(cluster, backup_directory, *arguments):
-    """Steps 1 to 3 of "Restore" in docs/backup.md."""
+def restore_site(cluster, backup_directory, *arguments, purpose=("--replace-site",)):
+    """Steps 1 to 3 of "Restore" in docs/backup.md. Releases up to 0.4.0 need an empty `purpose`."""
     erase_origins(cluster)
     result = run_checked(
-        cluster, "restore", "--replace-site", backup_directory, *arguments, config=cluster.origins[0]["config"]
+        cluster, "restore", *purpose, backup_directory, *arguments, config=cluster.origins[0]["config"]
     )
     start_origins(cluster)
     return result
