@@ -19,6 +19,7 @@ def record_history(
     duration_seconds: int,
     edges: list[Node],
     is_shared_site: bool = True,
+    has_previous_release: bool = False,
 ) -> bool:
     """Returns whether the history has no violation."""
     name = f"record-{int(time.time())}"
@@ -39,6 +40,8 @@ def record_history(
     ]
     if is_shared_site:
         command += [f"--prefix={name}", f"--max-write-delay={MAX_WRITE_DELAY}"]
+    if has_previous_release:
+        command.append("--previous-release")
     with (output_directory / f"{name}.txt").open("w") as report:
         process = subprocess.Popen(command, stdout=report, stderr=report)
     (data_directory / "record.pid").write_text(str(process.pid))

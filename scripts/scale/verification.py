@@ -259,6 +259,7 @@ class Verification:
             RECORD_SECONDS,
             self.serving_edges,
             is_shared_site="publisher" in self.roles,
+            has_previous_release=self.new_binary is not None,
         )
 
     def publish_archive(self) -> None:

@@ -39,6 +39,7 @@ pub fn check_history(history: &[Event]) -> Report {
             | Event::Status { .. }
             | Event::Expiry { .. }
             | Event::ImmutablePrefix(_)
+            | Event::PreviousRelease
             | Event::HealthyRestarts { .. }
             | Event::SettingsWrite(_)
             | Event::RedirectedRequest(_)

@@ -15,6 +15,7 @@ pub struct Model<'a> {
     /// The time of each edge's first confirmed revocation.
     pub revocation_times: HashMap<SocketAddr, u64>,
     immutable_prefix: Option<&'a str>,
+    has_previous_release: bool,
     /// For each request path, the generations that changed it.
     changes: BTreeMap<&'a str, BTreeMap<u64, Option<&'a FileVersion>>>,
     /// The first listing received with each path and entity tag, which is opaque.
@@ -31,6 +32,7 @@ impl<'a> Model<'a> {
                     model.foreign_generations.extend([generation])
                 }
                 Event::ImmutablePrefix(ref prefix) => model.immutable_prefix = Some(prefix),
+                Event::PreviousRelease => model.has_previous_release = true,
                 Event::Revocation { time, edge } => model.revocation_times.extend([(edge, time)]),
                 _ => {}
             }
@@ -123,7 +125,10 @@ impl<'a> Model<'a> {
             return response.status == 404;
         };
         let mut expected_status = evaluate_condition(request, &file.hash, response);
-        if expected_status == 206 && request.condition.is_none() && !is_header_read(request) {
+        // Release 0.4.0 guards a header read like any other range.
+        let is_exempt =
+            is_header_read(request) && !(self.has_previous_release && response.status == 412);
+        if expected_status == 206 && request.condition.is_none() && !is_exempt {
             let mut earlier_files = self.changes[request.path.as_str()].range(..=generation);
             if earlier_files
                 .any(|(_, earlier_file)| earlier_file.is_some_and(|other| other != file))

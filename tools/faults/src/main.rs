@@ -17,7 +17,10 @@ use clap::Parser;
 use injector::{Injector, InjectorOptions};
 use machines::Machines;
 use recorder::Recorder;
-use splitkey_checker::{check_history, history::read_history};
+use splitkey_checker::{
+    check_history,
+    history::{Event, read_history},
+};
 use splitkey_harness::{TIMEOUT, find_binary};
 use tokio::signal::unix::{SignalKind, signal};
 use workload::{Site, Workload, WorkloadOptions};
@@ -41,6 +44,9 @@ enum Arguments {
         /// Time under load, unless SIGTERM ends it earlier. All faults must end within it
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
+        /// Some origins run release 0.4.0, so accept its responses too
+        #[arg(long)]
+        previous_release: bool,
     },
     /// Publish random trees with symlinks, and compare the site with the file system
     Trees(tree_check::TreeOptions),
@@ -52,7 +58,7 @@ fn main() -> Result<()> {
             enter_mount_namespace()?;
             let binary = (faults.previous_binary.clone().filter(|_| faults.no_upgrade))
                 .map_or_else(|| find_binary("splitkey"), Ok)?;
-            record_and_check(&options, |recorder| {
+            record_and_check(&options, faults.previous_binary.is_some(), |recorder| {
                 let machines = Machines::start(
                     faults.origins,
                     faults.edges + 1,
@@ -75,8 +81,9 @@ fn main() -> Result<()> {
             options,
             site,
             duration,
+            previous_release,
         } => {
-            record_and_check(&options, |recorder| {
+            record_and_check(&options, previous_release, |recorder| {
                 // A fault may last for the whole duration.
                 Workload::new(
                     &site,
@@ -93,11 +100,15 @@ fn main() -> Result<()> {
 
 fn record_and_check(
     options: &WorkloadOptions,
+    has_previous_release: bool,
     record_history: impl FnOnce(&Recorder) -> Result<()>,
 ) -> Result<()> {
     std::fs::create_dir_all(&options.output_directory)?;
     let history_path = options.output_directory.join("history.jsonl");
     let recorder = Recorder::create(&history_path)?;
+    if has_previous_release {
+        recorder.record_event(Event::PreviousRelease);
+    }
     recorder.record_outage(record_history(&recorder));
     check_history(&read_history(&history_path)?).print_verdict()
 }
