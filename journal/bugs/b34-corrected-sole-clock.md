@@ -1,4 +1,4 @@
-# B34: a sole origin's commits are late after a backward correction (open)
+# B34: a sole origin's commits are late after a backward correction
 
 - **Found by:** the formats tester (a model).
 - **Symptom:** after its clock was corrected by 20 days, the commits of the next 24 h were dated, and expired, 20 days late.
@@ -11,3 +11,7 @@
   from the logs and the code; the expiry time was not read. Taking the earlier of two clocks would bring back L34.
 - **Cost:** disk space, and paths that stay public for longer.
 - **Test:** `B34`.
+
+## Closed by [elapsed time](../elapsed-time.md)
+
+In catalog format 7 no wall clock affects a duration, and the filter for steps is deleted.

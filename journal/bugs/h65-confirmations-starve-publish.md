@@ -15,3 +15,8 @@
 - **Cost:** one more log entry for such a publish, and a new field in catalog format 5. The 16,384 confirmations that the catalog keeps take at most 8 KiB of paths each.
 - **Test:** `H65`, which fails without the fix; `confirmation_conflicts_only_with_changes_of_paths_that_it_has_compared`;
   `oldest_confirmation_is_discarded_with_the_drafts_that_depend_on_it`.
+
+## Catalog format 7
+
+Without `--delete`, a confirmation also records the subtrees that it did compare, refined from the top while they fit in 4 KiB. It conflicts only
+with changes there. A source with more than about 100 top-level names still counts as its whole prefix.

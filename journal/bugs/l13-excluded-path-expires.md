@@ -23,3 +23,5 @@ written, because the earlier, confirmed command deletes the path.
 | Clear the time only if the patterns are a superset of those that set it | Yes | Each quick job restarts the period, for ever |
 | Suspend the time until a publish omits the path again | Yes | The path stays until the next full job, if there is one |
 | Refuse the excluding publish | No | No, but the path still expires, and the quick job fails until then |
+
+Archives as records change nothing here: both sequences have one archive, one credential and the same commands.

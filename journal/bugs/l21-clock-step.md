@@ -16,3 +16,7 @@
 - **Cost:** after a right correction on a majority, or a sole origin's reboot, expiry is late by the step or the downtime, for at
   most 24 h.
 - **Test:** `retention/test_clock_ahead_expires_early.py`, also with `--restart`; `clock::steady::tests`.
+
+## Closed by [elapsed time](../elapsed-time.md)
+
+In catalog format 7 no wall clock affects a duration, and the filter for steps is deleted.

@@ -8,3 +8,7 @@
   command change something (PUB-2). [L66](l66-rollback-to-first-immutable-publish.md) fixes the rollback to that publish. An option for a path that does not overlap `--prefix` still merges archives, because leaving it out caused [B78](b78-repeat-undoes-later-mutable.md).
 - **Cost:** one more request for such a publish.
 - **Test:** `L60`, which fails without the fix. Its `xfail` case shows the second limit.
+
+## Closed by [archives as records](../archives.md)
+
+In catalog format 7, a publish names its archive apart from the prefix within which it conflicts.

@@ -9,3 +9,7 @@
 - **Limits:** the recorded archive still applies if the description reaches 1,024 characters, a path in it contains `" at /`, or the prefix needs an escape.
 - **Cost:** one more request for such a rollback.
 - **Tests:** `L66`, which fails without the fix, and `published_prefix_is_parsed_only_if_unambiguous`.
+
+## Closed by [archives as records](../archives.md)
+
+In catalog format 7, a generation records its published archive, and no description is parsed. Without `--prefix`, `rollback` also never removes an archive that began later.

@@ -8,3 +8,7 @@
 - **Limits:** a former archive that the job excludes entirely looks like another job's ([L32](l32-inner-secret-is-withdrawn.md)), and keeps its secrets.
 - **Cost:** a job that publishes files into another job's archive needs that job's `--include-secret`. Release 0.3.0 needed it too, unless a parent of the secret was excluded.
 - **Test:** `X48`, which fails without the fix. Its `xfail` case shows the limit.
+
+## Closed by [archives as records](../archives.md)
+
+In catalog format 7, an archive records its last publish. An enclosing job that made it treats the secrets there as its own.

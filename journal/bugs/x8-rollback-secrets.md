@@ -16,3 +16,9 @@
   references and without its newer objects. Withdrawing the whole secret would destroy a repository that 0.3.0 rolled back, and
   restoring it could serve a leaked password. So `rollback` fails if both generations have the secret and it differs
   (`retention/test_rollback_keeps_changed_secret.py`).
+
+## Withdrawals by release 0.3.0 cannot be recovered
+
+That release wrote the same `Remove` for a private file as for a deleted one, and stored no modes. So the migration has no input that tells them apart.
+Treating each of its removals as private would make a rollback across it skip every deleted package, which restores an index without its files.
+The case stays as a limit. It ends when the generations from before release 0.4.0 have expired.

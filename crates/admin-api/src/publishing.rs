@@ -10,9 +10,11 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use splitkey_catalog::state::ArchiveSummary;
 use splitkey_catalog::state::{
-    CatalogPath, Change, Content, Entry, FileAttributes, FormatVersion, GenerationSummary,
-    Provenance, PublicationId, Rejection,
+    CatalogPath, Change, Content, ElapsedTime, Entry, FileAttributes, FormatVersion,
+    GenerationArchives, GenerationSummary, LastPublish, PathExpiry, Provenance, PublicationId,
+    Rejection,
 };
 use splitkey_link::{
     Endpoint, Role,
@@ -120,10 +122,35 @@ impl<R: Request> Rpc for Call<R> {
 
 #[derive(Serialize, Deserialize)]
 pub struct Capabilities {
-    /// Why the catalog still has format 1, in which nothing can be published.
+    /// Always `None`. Publishers of release 0.4.0 need the field.
     pub upgrade_obstacle: Option<String>,
     /// The origin's Unix time in seconds.
     pub time: u64,
+}
+
+/// Simultaneous values of the catalog's elapsed time and of an origin's wall clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CatalogClock {
+    pub elapsed: ElapsedTime,
+    pub since_epoch: Duration,
+}
+
+impl CatalogClock {
+    /// For catalog format 6, whose deadlines are Unix times.
+    pub fn from_unix_time(seconds: u64) -> Self {
+        Self {
+            elapsed: ElapsedTime::from_seconds(seconds),
+            since_epoch: Duration::from_secs(seconds),
+        }
+    }
+
+    /// Returns the Unix time in seconds at which `expiry` is due, unless the counter loses time.
+    pub fn estimate_unix_time(&self, expiry: PathExpiry) -> u64 {
+        let deadline = expiry.as_deadline().unwrap_or(self.elapsed);
+        let time = self.since_epoch + deadline.get_duration_since(self.elapsed);
+        time.saturating_sub(self.elapsed.get_duration_since(deadline))
+            .as_secs()
+    }
 }
 
 macro_rules! define_requests {
@@ -177,14 +204,14 @@ define_requests! {
     "space": CheckSpace { size: u64 } -> ();
     /// Ends a publication, but keeps its uploads for a retry.
     "abandon": Abandon { id: PublicationId } -> ();
-    /// Returns the generations that are retained only for one archive, each with its prefix.
+    /// Returns the generations that are not retained for every archive, each with one that retains it.
     "retained-prefixes": GetRetainedPrefixes {} -> BTreeMap<u64, CatalogPath>;
     "holds": GetHolds {} -> BTreeSet<CatalogPath>;
     /// Returns the paths of `blobs` after path `after`, in pages like those of [`List`].
     "paths": FindPaths { generation: u64, blobs: Vec<BlobRef>, after: CatalogPath } -> Vec<CatalogPath>;
     /// Returns the blobs that this origin lacks. With `should_repair`, it also schedules their repair.
     "absent": FindAbsent { blobs: Vec<BlobRef>, should_repair: bool } -> Vec<BlobRef>;
-    /// Returns the archives by which generations are retained.
+    /// Returns the archives. It has the root only if that has been published.
     "archives": GetArchives {} -> BTreeSet<CatalogPath>;
     "format": GetFormatVersion {} -> FormatVersion;
     /// Returns the Unix time that a commit would get now, by the clocks of a majority.
@@ -195,6 +222,12 @@ define_requests! {
     "private-paths": GetPrivatePaths { generation: u64, prefix: CatalogPath } -> BTreeSet<CatalogPath>;
     /// Counts the numbers between two generations that were skipped after a loss of history.
     "skipped-generations": CountSkippedGenerations { first_generation: u64, last_generation: u64 } -> u64;
+    /// Origins of release 0.4.0 lack this request and the next three.
+    "clock": GetClock {} -> CatalogClock;
+    /// Returns every archive, the root included.
+    "last-publishes": GetLastPublishes {} -> BTreeMap<CatalogPath, Option<LastPublish>>;
+    "archive-summaries": GetArchiveSummaries {} -> Vec<ArchiveSummary>;
+    "generation-archives": GetGenerationArchives { generation: u64 } -> GenerationArchives;
 }
 
 impl FindAbsent {
@@ -211,6 +244,8 @@ pub enum Scope {
     Descendants,
     /// The descendants that differ in the given generation, which may be the later one.
     ChangedSince(u64),
+    /// Like `ChangedSince`, where the nested archives whose versions have expired count as absent.
+    RetainedChangedSince(u64),
 }
 
 /// Hashes a directory's direct children, given in name order.

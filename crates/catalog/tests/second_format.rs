@@ -38,15 +38,8 @@ fn generate_change(random: &mut Random, prefix: Option<&CatalogPath>, time: u64)
         22 => return Change::SetImmutable(path, random.random_bool(0.3)),
         _ => return Change::AllowReplacement(prefix.clone()),
     };
-    let expires_at = std::num::NonZeroU32::new(random.random_range(0..2));
-    Change::PutFile(
-        path,
-        Entry {
-            content,
-            expires_at,
-        },
-        attributes,
-    )
+    let expiry = std::num::NonZeroU32::new(random.random_range(0..2)).map(PathExpiry::from);
+    Change::PutFile(path, Entry { content, expiry }, attributes)
 }
 
 /// Opens and stages one publication, and ends one of the recent `ids`.

@@ -6,8 +6,8 @@ use splitkey_catalog::state::CatalogPath;
 use super::{Planner, PublishError, Result};
 
 impl Planner<'_> {
-    /// Returns the common parent of `prefix` and the paths in `mutable` and `immutable`, which is
-    /// recorded as the archive. An ancestor of `prefix` is omitted if it is already
+    /// Returns the common parent of `prefix` and the paths in `mutable` and `immutable`, within
+    /// which the publish conflicts with others. An ancestor of `prefix` is omitted if it is already
     /// immutable, because a command that reverses the option overlaps `prefix` anyway.
     pub async fn find_affected_prefix(
         self,

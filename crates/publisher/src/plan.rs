@@ -2,13 +2,12 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    num::NonZeroU32,
     time::Duration,
 };
 
 use rayon::prelude::*;
 use splitkey_admin_api::publishing::{GetDirectoryHashes, GetTakedowns, Scope, hash_directory};
-use splitkey_catalog::state::{CatalogPath, Change, Content, Entry};
+use splitkey_catalog::state::{CatalogPath, Change, Content, Entry, PathExpiry};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -20,7 +19,7 @@ use super::{
     planner::PathEntry,
     skipped::{SkipReason, report_paths},
     source::{SourceDirectory, SourceFile},
-    uncompared::list_uncompared_paths,
+    uncompared::{list_compared_paths, list_uncompared_paths},
 };
 
 /// ftpsync's names, which end with a host name.
@@ -58,6 +57,8 @@ pub struct Plan {
     pub kept_paths: Vec<CatalogPath>,
     /// Paths that the plan leaves alone, whatever they hold.
     pub(super) uncompared_paths: Vec<CatalogPath>,
+    /// Unless it is empty, the plan leaves alone all that is not at or below one of these.
+    pub(super) compared_paths: Vec<CatalogPath>,
     /// The outermost paths that `changes` withdraw because they have become private.
     pub(super) private_paths: Vec<CatalogPath>,
     /// Replaces the description in the `PublishRequest`.
@@ -88,7 +89,7 @@ impl Plan {
             match deletion {
                 Deletion::Delayed(delay) if !is_lock_file(&path) => {
                     self.expiry_delay = delay;
-                    if entry.expires_at.is_none() {
+                    if entry.expiry.is_none() {
                         self.expiring.push((path, entry.content));
                     }
                 }
@@ -99,20 +100,11 @@ impl Plan {
         self.changes.splice(0..0, convert_to_removals(removed));
     }
 
-    /// Returns the changes that make the omitted paths expire, for a commit at Unix time `now`.
-    pub(super) fn create_expiry_changes(&self, now: u64) -> Vec<Change> {
-        let time = (now + 1).saturating_add(self.expiry_delay.as_secs_f64().ceil() as u64);
-        let expires_at = NonZeroU32::new(u32::try_from(time).unwrap_or(u32::MAX));
+    /// Returns the changes that give the omitted paths `expiry`.
+    pub(super) fn create_expiry_changes(&self, expiry: PathExpiry) -> Vec<Change> {
+        let expiry = Some(expiry);
         (self.expiring.iter().cloned())
-            .map(|(path, content)| {
-                Change::Put(
-                    path,
-                    Entry {
-                        content,
-                        expires_at,
-                    },
-                )
-            })
+            .map(|(path, content)| Change::Put(path, Entry { content, expiry }))
             .collect()
     }
 }
@@ -239,8 +231,22 @@ impl Planner<'_> {
             confidential,
             exempt,
             kept_paths,
+            kept_expiries,
             private_paths,
         } = classify_omitted(omitted, directories, scanner, deletion, &archives);
+        if !kept_expiries.is_empty() {
+            let clock = session.read_clock().await?;
+            report_paths(kept_expiries.keys(), |path| {
+                format!(
+                    "{path} is skipped or excluded, and an earlier command set it to expire at {}; \
+                     publishing it again keeps it",
+                    format_unix_time(clock.estimate_unix_time(kept_expiries[path]))
+                )
+            });
+        }
+        if deletion == Deletion::Never {
+            plan.compared_paths = list_compared_paths(directories);
+        }
         plan.uncompared_paths =
             list_uncompared_paths(directories, scanner, deletion, &archives, &kept_paths);
         (plan.kept_paths, plan.private_paths) = (kept_paths, private_paths);
@@ -262,9 +268,9 @@ impl Planner<'_> {
         removed.extend(confidential);
         // Paths that have an expiry time were withdrawn by an earlier publish.
         let (withdrawn, mut explained): (Vec<_>, Vec<_>) = (absent.iter())
-            .filter(|(_, entry)| entry.expires_at.is_none() || deletion == Deletion::Immediate)
+            .filter(|(_, entry)| entry.expiry.is_none() || deletion == Deletion::Immediate)
             .chain(&removed)
-            .partition(|(_, entry)| entry.expires_at.is_none());
+            .partition(|(_, entry)| entry.expiry.is_none());
         explained.extend(&exempt);
         check_deletion(
             directories,
@@ -355,6 +361,8 @@ struct OmittedPaths {
     exempt: Vec<PathEntry>,
     /// See [`Plan::kept_paths`].
     kept_paths: Vec<CatalogPath>,
+    /// The kept paths of this archive that an earlier command has set to expire.
+    kept_expiries: BTreeMap<CatalogPath, PathExpiry>,
     /// See [`Plan::private_paths`].
     private_paths: Vec<CatalogPath>,
 }
@@ -399,9 +407,13 @@ fn classify_omitted(
         let is_directory = entry.content == Content::Directory;
         let parent_reason =
             (path.split_last()).and_then(|(parent, _)| reasons.get(&parent).copied());
+        let is_other_jobs = |archive: &CatalogPath| {
+            archives.is_published_below(archive, scanner.prefix)
+                && !published_archives.contains(&Some(archive))
+        };
+        let contains_other_archive = || archives.iter_within(&path).any(is_other_jobs);
         let is_own = || {
-            !archives.is_nested(&path, scanner.prefix)
-                || published_archives.contains(&archives.find_containing(&path))
+            !archives.find_containing(&path).is_some_and(is_other_jobs) && !contains_other_archive()
         };
         // A pattern such as `/DIR/**` matches the name `*`, and one that names the secret does not.
         let are_siblings_excluded = || {
@@ -421,9 +433,7 @@ fn classify_omitted(
             }
             (inherited, own) => match inherited.or(own) {
                 Some(SkipReason::Secret { is_excluded: true })
-                    if !is_own()
-                        && (are_siblings_excluded()
-                            || archives.find_containing(&path) == Some(&path)) =>
+                    if !is_own() && (are_siblings_excluded() || contains_other_archive()) =>
                 {
                     Some(SkipReason::Excluded)
                 }
@@ -453,7 +463,7 @@ fn classify_omitted(
                 classified.exempt.push((path, entry))
             }
             SkipReason::Excluded | SkipReason::Unsupported { .. } => {
-                if let Some(time) = entry.expires_at {
+                if let Some(time) = entry.expiry {
                     expiry_times.insert(path, time);
                 }
             }
@@ -467,15 +477,8 @@ fn classify_omitted(
         format!("{path} is skipped or excluded, but stays public; `splitkey remove` withdraws it")
     });
     // The time may be that of another job, whose period this one must not restart.
-    let own_expiring_paths =
-        (expiry_times.keys()).filter(|path| !archives.is_nested(path, scanner.prefix));
-    report_paths(own_expiring_paths, |path| {
-        format!(
-            "{path} is skipped or excluded, and an earlier command set it to expire at {}; \
-             publishing it again keeps it",
-            format_unix_time(expiry_times[path].get().into())
-        )
-    });
+    expiry_times.retain(|path, _| !archives.is_nested(path, scanner.prefix));
+    classified.kept_expiries = expiry_times;
     let parents: HashSet<_> = kept_paths
         .iter()
         .flat_map(CatalogPath::iter_ancestors)

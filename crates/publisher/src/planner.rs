@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::{
-    CountSkippedGenerations, GetCommitTime, GetProvenances, Scope, get_unix_time,
+    CatalogClock, CountSkippedGenerations, GetClock, GetCommitTime, GetProvenances, Scope,
 };
 use splitkey_catalog::state::{CatalogPath, Content, Entry, Escaped};
 
@@ -37,21 +37,22 @@ pub struct Planner<'a> {
     pub(super) session: &'a Session,
     /// The generation that the plan will be applied to.
     pub(super) generation: u64,
-    /// An origin's Unix time in seconds.
-    pub(super) origin_time: u64,
+}
+
+impl Session {
+    /// Returns what converts the deadlines of paths to Unix times.
+    pub async fn read_clock(&self) -> Result<CatalogClock> {
+        match self.call(GetClock {}).await {
+            // The deadlines of an origin of release 0.4.0 are Unix times.
+            Err(error) if error.is_unknown_route() => Ok(CatalogClock::from_unix_time(
+                self.call(GetCommitTime {}).await?,
+            )),
+            result => result,
+        }
+    }
 }
 
 impl Planner<'_> {
-    /// Returns the later of this machine's Unix time and an origin's.
-    pub(super) fn get_latest_time(self) -> u64 {
-        get_unix_time().max(self.origin_time)
-    }
-
-    /// Returns the Unix time that a commit would get now.
-    pub(super) async fn read_commit_time(self) -> Result<u64> {
-        self.session.call(GetCommitTime {}).await
-    }
-
     /// Fails unless every generation after `expected` is known not to overlap `prefix`. Without a
     /// prefix, any generation counts.
     pub(super) async fn check_unchanged_since(

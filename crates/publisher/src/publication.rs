@@ -14,12 +14,12 @@ use splitkey_admin_api::{
     pack,
     publishing::{
         Abandon, Abort, BeginScoped, Call, CheckLogSpace, CheckSpace, Commit, FindMissing,
-        GetCapabilities, GetCommitTime, GetFormatVersion, GetGeneration, GetTakedowns, Prefetch,
-        Replicate, Stage, get_unix_time, split_changes,
+        GetCapabilities, GetFormatVersion, GetGeneration, GetTakedowns, Prefetch, Replicate, Stage,
+        get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{
-    CatalogPath, Change, FormatVersion, MAX_EXPIRY_DELAY, PublicationId, Rejection,
+    CatalogPath, Change, FormatVersion, MAX_EXPIRY_DELAY, PathExpiry, PublicationId, Rejection,
 };
 use splitkey_link::rpc;
 use splitkey_store::BlobRef;
@@ -98,6 +98,7 @@ pub async fn publish_plan(
     let mut publication = Publication {
         session,
         options,
+        archive: request.prefix.clone().filter(|_| request.is_archive),
         request,
         opened_ids: Vec::new(),
         uploaded_count: 0.into(),
@@ -128,6 +129,8 @@ struct Publication<'a> {
     session: &'a Session,
     options: &'a CommitOptions,
     request: PublishRequest,
+    /// The prefix of the published directory. A plan can widen that of `request`.
+    archive: Option<CatalogPath>,
     /// Attempts that lost a conflict stay open, so that their uploads remain reserved.
     opened_ids: Vec<PublicationId>,
     uploaded_count: AtomicUsize,
@@ -140,14 +143,14 @@ impl Publication<'_> {
         build_plan: &mut impl AsyncFnMut(Planner) -> Result<Plan>,
     ) -> Result<()> {
         let session = self.session;
-        let (generation, capabilities) = tokio::try_join!(
+        let (generation, _) = tokio::try_join!(
             session.call(GetGeneration {}),
             session.call(GetCapabilities {})
         )?;
+
         let planner = Planner {
             session,
             generation,
-            origin_time: capabilities.time,
         };
         self.check_expected_generation(planner).await?;
         let attempt = async {
@@ -163,7 +166,7 @@ impl Publication<'_> {
             }
             if self.options.dry_run {
                 plan.changes
-                    .extend(plan.create_expiry_changes(planner.get_latest_time()));
+                    .extend(plan.create_expiry_changes(PathExpiry::Delay(1)));
                 return print_changes(&plan.changes).map_err(PublishError::from_local);
             }
             let new_generation = self.commit_plan(planner, &mut plan).await?;
@@ -222,6 +225,8 @@ impl Publication<'_> {
             nonce: rand::random(),
         };
         let (prefix, is_archive) = (self.request.prefix.clone(), self.request.is_archive);
+        let named_archive =
+            (self.archive.clone()).filter(|archive| Some(archive) != prefix.as_ref());
         let begin = async || {
             let (time, prefix) = (get_unix_time(), prefix.clone());
             session
@@ -259,10 +264,6 @@ impl Publication<'_> {
                 let _ = begin().await;
             }
         };
-        let has_fifth_format = async || {
-            let format = session.call(GetFormatVersion {}).await;
-            format.map(|format| format >= FormatVersion::FIFTH)
-        };
         let steps = async {
             let mut batch_count = self.stage_changes(id, 0, &plan.changes).await?;
             if !plan.sources.is_empty() {
@@ -285,45 +286,11 @@ impl Publication<'_> {
                     report.requested_segment_count
                 );
             }
-            if !plan.private_paths.is_empty() && has_fifth_format().await? {
-                let changes = Vec::from_iter(plan.private_paths.drain(..).map(Change::MarkPrivate));
-                batch_count = self.stage_changes(id, batch_count, &changes).await?;
-            }
-            let changes_tree = |change: &Change| {
-                matches!(change, Change::Remove(_)) || change.get_entry().is_some()
-            };
-            if !plan.uncompared_paths.is_empty()
-                && !plan.changes.iter().any(changes_tree)
-                && has_fifth_format().await?
-            {
-                // An option such as --mutable confirms its path, even if the source lacks it. From
-                // catalog format 6, the origins record that.
-                if session.call(GetFormatVersion {}).await? < FormatVersion::SIXTH {
-                    plan.uncompared_paths.retain(|path| {
-                        !(plan.changes.iter().filter_map(Change::get_path))
-                            .any(|named| named.overlaps(path))
-                    });
-                }
-                let changes =
-                    Vec::from_iter(plan.uncompared_paths.drain(..).map(Change::MarkUncompared));
-                batch_count = self.stage_changes(id, batch_count, &changes).await?;
-            }
+            let records = self.list_records(plan, named_archive).await?;
+            batch_count = self.stage_changes(id, batch_count, &records).await?;
             if !plan.expiring.is_empty() {
-                let own_time = get_unix_time();
-                // The origins add the time of the commit to a delay.
-                let lead = match has_fifth_format().await? {
-                    true => Some(own_time.saturating_sub(session.call(GetCommitTime {}).await?)),
-                    false => None,
-                };
-                let is_delay = |lead: &u64| {
-                    lead.saturating_add(plan.expiry_delay.as_secs())
-                        < u64::from(MAX_EXPIRY_DELAY - 1)
-                };
-                let start_time = match lead.filter(is_delay) {
-                    Some(lead) => lead,
-                    None => (session.call(GetCapabilities {}).await?.time).max(get_unix_time()),
-                };
-                let changes = plan.create_expiry_changes(start_time);
+                let changes =
+                    plan.create_expiry_changes(self.create_expiry(plan.expiry_delay).await?);
                 batch_count = self.stage_changes(id, batch_count, &changes).await?;
                 plan.changes.extend(changes);
             }
@@ -333,6 +300,51 @@ impl Publication<'_> {
             result = steps => result,
             never = renewals => never,
         }
+    }
+
+    async fn has_seventh_format(&self) -> Result<bool> {
+        Ok(self.session.call(GetFormatVersion {}).await? >= FormatVersion::SEVENTH)
+    }
+
+    /// Returns the changes that only tell the catalog what `plan` has done.
+    async fn list_records(
+        &self,
+        plan: &mut Plan,
+        named_archive: Option<CatalogPath>,
+    ) -> Result<Vec<Change>> {
+        let changes_tree =
+            |change: &Change| matches!(change, Change::Remove(_)) || change.get_entry().is_some();
+        let mut records = Vec::from_iter(plan.private_paths.drain(..).map(Change::MarkPrivate));
+        let mut newer_records = Vec::from_iter(named_archive.map(Change::NameArchive));
+        if !plan.changes.iter().any(changes_tree) {
+            records.extend(plan.uncompared_paths.drain(..).map(Change::MarkUncompared));
+            // An option such as --mutable compares its path, even if the source lacks it.
+            let named = (plan.changes.iter())
+                .filter(|change| {
+                    !plan.compared_paths.is_empty() && matches!(change, Change::SetImmutable(..))
+                })
+                .filter_map(Change::get_path);
+            newer_records.extend(
+                (plan.compared_paths.iter().chain(named).cloned()).map(Change::MarkCompared),
+            );
+        }
+        if !newer_records.is_empty() && self.has_seventh_format().await? {
+            records.extend(newer_records);
+        }
+        Ok(records)
+    }
+
+    /// Returns the expiry of a path that stays for at least `delay` after the commit.
+    async fn create_expiry(&self, delay: Duration) -> Result<PathExpiry> {
+        // Catalog format 6 rounds the time of the commit down.
+        let margin = u64::from(!self.has_seventh_format().await?);
+        let seconds = (delay.as_secs_f64().ceil() as u64).saturating_add(margin);
+        Ok(match u32::try_from(seconds) {
+            Ok(seconds @ ..=MAX_EXPIRY_DELAY) => PathExpiry::Delay(seconds),
+            _ => PathExpiry::Deadline(
+                self.session.read_clock().await?.elapsed + Duration::from_secs(seconds),
+            ),
+        })
     }
 
     /// Stages `changes` after the first `batch_count` batches, and returns the new count.

@@ -1,11 +1,9 @@
 //! Computes the changes that restore an earlier generation.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use splitkey_admin_api::publishing::{
-    GetAttributes, GetHistory, GetPrivatePaths, GetProvenances, Scope,
-};
-use splitkey_catalog::state::{CatalogPath, Change, Content};
+use splitkey_admin_api::publishing::{GetAttributes, GetPrivatePaths, GetProvenances, Scope};
+use splitkey_catalog::state::{CatalogPath, Change, Content, PathExpiry};
 
 use super::{
     Deletion, PatternSet, Plan, Planner, PublishError, Result,
@@ -63,25 +61,40 @@ impl Planner<'_> {
         if old_root != new_root {
             differences.extend(old_root.into_iter().map(|entry| (prefix.clone(), entry)));
         }
+        let (mut archives, target_archives) = tokio::try_join!(
+            self.list_archives(),
+            self.read_generation_archives(target_generation)
+        )?;
+        archives.add_earlier(&target_archives);
+        let expired_archives = (target_archives.retention.iter())
+            .filter(|(archive, is_retained)| !**is_retained && prefix.contains(archive));
+        let mut kept_archives =
+            BTreeSet::from_iter(expired_archives.map(|(archive, _)| archive.clone()));
+        if let Some(expired) = kept_archives.first()
+            && nested_archives != Some(NestedArchives::Keep)
+        {
+            return Err(PublishError::InvalidRequest(format!(
+                "generation {target_generation} is not retained for the archive {expired}; name another \
+                 with --prefix, or pass --prefix {prefix} --nested-archives keep"
+            )));
+        }
         if is_directory {
-            let scope = Scope::ChangedSince(generation);
+            let scope = match kept_archives.is_empty() {
+                true => Scope::ChangedSince(generation),
+                false => Scope::RetainedChangedSince(generation),
+            };
             differences.extend(
                 session
                     .list_entries(target_generation, prefix.clone(), scope)
                     .await?,
             );
         }
-        let kept_archives = match nested_archives {
-            Some(NestedArchives::Keep) => {
-                self.list_nested_archives(
-                    target_generation,
-                    &prefix,
-                    &self.list_recorded_archives().await?,
-                )
-                .await?
-            }
-            _ => BTreeSet::new(),
-        };
+        if nested_archives == Some(NestedArchives::Keep) {
+            kept_archives.extend(
+                self.list_nested_archives(target_generation, &prefix, &archives)
+                    .await?,
+            );
+        }
         differences.retain(|(path, _)| find_outermost_archive(&kept_archives, path).is_none());
         let paths = Vec::from_iter(differences.iter().map(|(path, _)| path.clone()));
         let current_entries = session.get_entries(generation, &paths).await?;
@@ -101,7 +114,7 @@ impl Planner<'_> {
             false => session.call(request).await?,
         };
         let mut skipped_private_paths = BTreeSet::new();
-        let now = self.read_commit_time().await?;
+        let now = session.read_clock().await?.elapsed + Duration::from_secs(1);
         for (((path, target), current), attributes) in
             differences.into_iter().zip(current_entries).zip(attributes)
         {
@@ -113,19 +126,19 @@ impl Planner<'_> {
                 }
                 continue;
             };
-            // The leader would remove the path again at once.
-            target
-                .expires_at
-                .take_if(|time| u64::from(time.get()) <= now + 1);
+            let deadline = (target.expiry.and_then(PathExpiry::as_deadline))
+                // The leader would remove the path again at once.
+                .filter(|deadline| *deadline > now);
+            target.expiry = deadline.map(PathExpiry::Deadline);
             // `deletion` keeps a current path that the target has set to expire as if it were omitted.
             let mut expiring = None;
-            if let (Deletion::Delayed(delay), Some(current), Some(time)) =
-                (deletion, &current, target.expires_at)
+            if let (Deletion::Delayed(delay), Some(current), Some(deadline)) =
+                (deletion, &current, deadline)
             {
-                if current.expires_at.is_some() {
-                    target.expires_at = target.expires_at.max(current.expires_at);
-                } else if u64::from(time.get()) <= (now + 1).saturating_add(delay.as_secs()) {
-                    (target.expires_at, plan.expiry_delay) = (None, delay);
+                if current.expiry.is_some() {
+                    target.expiry = target.expiry.max(current.expiry);
+                } else if deadline <= now + delay {
+                    (target.expiry, plan.expiry_delay) = (None, delay);
                     expiring = Some((path.clone(), target.content.clone()));
                 }
             }
@@ -181,9 +194,15 @@ impl Planner<'_> {
         removed.extend(self.add_descendants(replaced).await?);
         plan.add_deletions(removed, omitted, deletion);
         if is_prefix_implied {
-            self.check_single_archive(target_generation, &plan).await?;
+            self.check_single_archive(
+                target_generation,
+                target_archives.published.as_ref(),
+                &archives,
+                &plan,
+            )
+            .await?;
         } else if nested_archives.is_none() && !prefix.is_root() {
-            self.check_nested_archives(target_generation, &prefix, &plan)
+            self.check_nested_archives(target_generation, &prefix, &archives, &plan)
                 .await?;
         }
         Ok(plan)
@@ -211,14 +230,14 @@ impl Planner<'_> {
         self,
         target_generation: u64,
         prefix: &CatalogPath,
+        archives: &Archives,
         plan: &Plan,
     ) -> Result<()> {
-        let archives = self.list_recorded_archives().await?;
         if archives.find_containing(prefix).is_none() {
             return Ok(());
         }
         let nested = self
-            .list_nested_archives(target_generation, prefix, &archives)
+            .list_nested_archives(target_generation, prefix, archives)
             .await?;
         let reverted =
             iter_changed_paths(plan).find_map(|path| find_outermost_archive(&nested, path));
@@ -272,45 +291,52 @@ impl Planner<'_> {
         })
     }
 
-    /// Fails if `plan` changes paths of several archives, paths inside and outside of one, or paths
-    /// outside the archive that `target_generation` has published.
-    async fn check_single_archive(self, target_generation: u64, plan: &Plan) -> Result<()> {
-        let archives = self.list_recorded_archives().await?;
-        let request = GetProvenances {
-            first_generation: target_generation,
+    /// Fails if `plan` changes paths of several archives, paths outside the `published` archive of
+    /// `target_generation`, or an archive that began later.
+    async fn check_single_archive(
+        self,
+        target_generation: u64,
+        published: Option<&CatalogPath>,
+        archives: &Archives,
+        plan: &Plan,
+    ) -> Result<()> {
+        let describe_refusal = |cause: String| {
+            PublishError::InvalidRequest(format!(
+                "the site has several archives: {cause}; name one with --prefix, or the whole site with --prefix /"
+            ))
         };
-        let mut published = (self.session.call(request).await?.remove(&target_generation))
-            .and_then(|provenance| provenance.prefix.filter(|_| provenance.is_archive));
-        if let Some(recorded) = &mut published {
-            let (summaries, _) = self.session.call(GetHistory {}).await?;
-            let target = (summaries.iter()).find(|summary| summary.generation == target_generation);
-            if let Some(prefix) = target.and_then(|summary| summary.parse_published_prefix())
-                && recorded.contains(&prefix)
-            {
-                *recorded = prefix;
-            }
-        }
         let paths = iter_changed_paths(plan);
-        let outside_published = published.as_ref().and_then(|archive| {
+        let changed = paths
+            .clone()
+            .filter_map(|path| archives.find_containing(path))
+            .max();
+        let outside_published = published.and_then(|archive| {
             Some((archive, paths.clone().find(|path| !path.overlaps(archive))?))
         });
-        let conflict = outside_published.or_else(|| {
-            let archive = paths
-                .clone()
-                .filter_map(|path| archives.find_containing(path))
-                .max()?;
+        let outside_changed = changed.and_then(|archive| {
             // The first publish of an archive creates its parents.
             let is_outside = |path: &&CatalogPath| {
                 !path.contains(archive) && archives.find_containing(path) != Some(archive)
             };
             Some((archive, paths.clone().find(is_outside)?))
         });
-        conflict.map_or(Ok(()), |(archive, path)| {
-            Err(PublishError::InvalidRequest(format!(
-                "the site has several archives: besides {archive}, this would revert {path}; name \
-                 one with --prefix, or the whole site with --prefix /"
-            )))
-        })
+        if let Some((archive, path)) = outside_published.or(outside_changed) {
+            return Err(describe_refusal(format!(
+                "besides {archive}, this would revert {path}"
+            )));
+        }
+        if let Some(archive) = changed
+            && (self
+                .session
+                .get_entries(target_generation, std::slice::from_ref(archive)))
+            .await?
+                == [None]
+        {
+            return Err(describe_refusal(format!(
+                "this would remove {archive}, which generation {target_generation} lacks"
+            )));
+        }
+        Ok(())
     }
 }
 

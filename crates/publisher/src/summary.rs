@@ -6,9 +6,7 @@ use splitkey_catalog::state::Change;
 
 fn get_action_name(change: &Change) -> &'static str {
     match change {
-        Change::Put(_, entry) | Change::PutFile(_, entry, _) if entry.expires_at.is_some() => {
-            "expire"
-        }
+        Change::Put(_, entry) | Change::PutFile(_, entry, _) if entry.expiry.is_some() => "expire",
         Change::Put(..) | Change::PutFile(..) => "write",
         Change::Remove(_) => "remove",
         Change::SetImmutable(_, true) => "immutable",
@@ -17,6 +15,9 @@ fn get_action_name(change: &Change) -> &'static str {
         Change::SetHeld(_, false) => "release",
         Change::MarkPrivate(_) => "private",
         Change::MarkUncompared(_) => "uncompared",
+        Change::MarkCompared(_) => "compared",
+        Change::NameArchive(_) | Change::SetArchive(_, true) => "archive",
+        Change::SetArchive(_, false) => "merge",
         Change::AllowReplacement(_) => "replace",
         Change::SetTakenDown(_, true) => "takedown",
         Change::SetTakenDown(_, false) => "lift",
@@ -31,14 +32,18 @@ pub(super) fn summarize_changes(changes: &[Change]) -> String {
                 .filter(|change| get_action_name(change) == name))
             .count()
         });
-    let holds = String::from_iter(changes.iter().filter_map(|change| match change {
+    let prefixes = String::from_iter(changes.iter().filter_map(|change| match change {
         Change::SetHeld(prefix, true) => Some(format!(", {prefix} held")),
         Change::SetHeld(prefix, false) => Some(format!(", {prefix} released")),
+        Change::SetArchive(prefix, true) => Some(format!(", archive {prefix} added")),
+        Change::SetArchive(prefix, false) => Some(format!(", archive {prefix} removed")),
         _ => None,
     }));
     match (taken_down, lifted) {
         (0, 0) => {
-            format!("{written} paths written, {removed} removed, {expiring} set to expire{holds}")
+            format!(
+                "{written} paths written, {removed} removed, {expiring} set to expire{prefixes}"
+            )
         }
         _ => format!("{taken_down} files taken down, {lifted} takedowns lifted"),
     }

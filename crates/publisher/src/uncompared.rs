@@ -1,9 +1,9 @@
 //! The paths that a publish leaves alone, whatever they hold. If it changes nothing, it conflicts
 //! with no change there.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use splitkey_catalog::state::CatalogPath;
+use splitkey_catalog::state::{CatalogPath, MAX_COMPARED_SIZE};
 
 use super::{Deletion, Scanner, archives::Archives, skipped::SkipReason, source::SourceDirectory};
 
@@ -74,6 +74,44 @@ pub(super) fn list_uncompared_paths(
             }
         }
     }
+    paths
+}
+
+/// Returns paths that, with all below them, include each that a publish without a deletion compares.
+/// Directories are replaced by their children, outermost first, as far as the catalog keeps them.
+pub(super) fn list_compared_paths(directories: &[SourceDirectory]) -> Vec<CatalogPath> {
+    let root = &directories[0].catalog_path;
+    let directories: HashMap<_, _> = (directories.iter())
+        .map(|directory| (&directory.catalog_path, directory))
+        .collect();
+    let (mut pending, mut size) = (VecDeque::from([root.clone()]), root.measure_memory());
+    let mut paths = Vec::new();
+    while let Some(path) = pending.pop_front() {
+        let children = (directories.get(&path))
+            .filter(|directory| {
+                directory.children.len() * size_of::<CatalogPath>() <= MAX_COMPARED_SIZE
+            })
+            .map(|directory| {
+                let published = directory
+                    .children
+                    .iter()
+                    .flat_map(|child| path.join(&child.name));
+                let withdrawn = (directory.skipped_children.iter())
+                    .filter(|(_, reason)| reason.is_confidential())
+                    .map(|(path, _)| path.clone());
+                Vec::from_iter(published.chain(withdrawn))
+            })
+            .unwrap_or_default();
+        let children_size: usize = children.iter().map(CatalogPath::measure_memory).sum();
+        let refined_size = size - path.measure_memory() + children_size;
+        if children.is_empty() || refined_size > MAX_COMPARED_SIZE {
+            paths.push(path);
+        } else {
+            size = refined_size;
+            pending.extend(children);
+        }
+    }
+    paths.retain(|path| path != root);
     paths
 }
 

@@ -1,26 +1,28 @@
-//! The leader's expiry of generations, abandoned publications and paths kept by `--delete-after`.
+//! The leader's expiry of history, of abandoned publications and of paths kept by `--delete-after`.
+//!
+//! It acts only on what is due by the catalog's own [elapsed time](splitkey_catalog::state::ElapsedTime),
+//! and advances that counter only while some duration is running.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
-use splitkey_admin_api::publishing::{Commit, split_changes};
+use splitkey_admin_api::publishing::{Commit, get_unix_time, split_changes};
 use splitkey_catalog::{
     CatalogState, Command,
-    state::{CatalogPath, Change, Provenance, PublicationId},
+    state::{CatalogPath, Change, ElapsedTime, Provenance, PublicationId},
 };
 
 use super::{
     PublishingConfig, Replicator,
     admin::{self, RequestError},
-    clock::{ClusterTime, read_time_bounds},
-    retention::{Archives, create_expiry_command},
+    retention::plan_retention,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A publisher renews its publication every 10 s.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(2);
+
+const MIN_RECORDING_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_RECORDING_INTERVAL: Duration = Duration::from_mins(5);
 
 const REMOVAL_DESCRIPTION: &str = "remove paths whose --delete-after period has ended";
 /// One publish can give every path an expiry time of its own. So once removals fill a fifth of
@@ -30,13 +32,16 @@ const PACED_REMOVAL_INTERVAL: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 struct Expirer {
-    /// When this origin first saw each renewal. Comparing the renewal's own time with this
-    /// origin's clock would let a skewed clock abort every publish.
-    renewals: BTreeMap<(PublicationId, u64), Instant>,
-    /// A generation and the Unix time at which its next path expires.
-    next_path_expiry: (u64, u64),
+    /// The paths need no search before this generation changes or its next deadline comes.
+    path_search: Option<PathSearch>,
     /// The only publication that this origin has open for due paths.
     removal: Option<Removal>,
+}
+
+#[derive(Clone, Copy)]
+struct PathSearch {
+    generation: u64,
+    next_deadline: Option<ElapsedTime>,
 }
 
 /// Its commit fails for as long as a region is unreachable, and is repeated without staging again.
@@ -50,8 +55,6 @@ struct Removal {
 pub(super) async fn expire_periodically(replicator: Replicator) {
     let mut expirer = Expirer::default();
     loop {
-        // A follower must see the steps of its clock too.
-        replicator.read_clocks();
         tokio::time::sleep(CHECK_INTERVAL).await;
         if let Err(error) = expirer.expire_due_items(&replicator).await {
             tracing::info!("expiry is postponed: {error:#}");
@@ -59,76 +62,118 @@ pub(super) async fn expire_periodically(replicator: Replicator) {
     }
 }
 
-/// Returns the Unix time at which paths may next be removed, or `None` if removals are not paced.
+/// Returns the time at which paths may next be removed, or `None` if removals are not paced.
 fn find_paced_removal_time(
     state: &CatalogState,
     config: &PublishingConfig,
-    now: u64,
-) -> Option<u64> {
-    let removals = Vec::from_iter(state.iter_generations().filter(|summary| {
-        summary.description == REMOVAL_DESCRIPTION
-            && now.saturating_sub(summary.published_at) < config.minimum_retention.as_secs()
-    }));
+    now: ElapsedTime,
+) -> Option<ElapsedTime> {
+    let times = (state.iter_generations())
+        .filter(|summary| summary.description == REMOVAL_DESCRIPTION)
+        .filter_map(|summary| state.get_commit_time(summary.generation));
+    let times = Vec::from_iter(times.filter(|time| now < *time + config.minimum_retention));
     let max_count = (config.max_generations / 5).max(MIN_UNPACED_REMOVAL_COUNT);
-    let latest = removals.last()?.published_at;
-    (removals.len() as u64 >= max_count).then(|| latest + PACED_REMOVAL_INTERVAL.as_secs())
+    let latest = *times.last()?;
+    (times.len() as u64 >= max_count).then(|| latest + PACED_REMOVAL_INTERVAL)
 }
 
-/// Keeps only the paths in the first path's archive, so that their removal conflicts with no other.
+/// Keeps only the paths at or below the first path's archive, so that their removal conflicts with no
+/// other archive's publish. A due directory thus keeps its children.
 fn retain_first_archive(state: &CatalogState, paths: &mut Vec<CatalogPath>) {
-    let archives = Archives::new(state);
-    if let Some(archive) = paths
-        .first()
-        .and_then(|path| archives.find_containing(path))
-    {
+    if let Some(first) = paths.first() {
+        let archive = state.find_archive(first.as_bytes());
         paths.retain(|path| archive.contains(path));
     }
 }
 
+/// Returns how much time may pass unrecorded while `remaining` is left until the next deadline. A
+/// restart loses that much.
+fn get_recording_interval(remaining: Duration) -> Duration {
+    (remaining / 10).clamp(MIN_RECORDING_INTERVAL, MAX_RECORDING_INTERVAL)
+}
+
 impl Expirer {
     async fn expire_due_items(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
-        let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
-        let is_leader = replicator.get_cluster_view().leader.as_ref() == Some(&replicator.0.name);
-        let checked_at = Instant::now();
-        // After a pause, this origin may lack the renewals that another leader has committed.
-        if is_leader && !self.renewals.is_empty() {
-            catalog.read_barrier().await?;
-        }
-        let state = catalog.subscribe().borrow().clone();
-        self.renewals = BTreeMap::from_iter(state.iter_publications().map(|renewal| {
-            (
-                renewal,
-                self.renewals
-                    .get(&renewal)
-                    .copied()
-                    .unwrap_or_else(Instant::now),
-            )
-        }));
-        if !is_leader {
+        if replicator.get_cluster_view().leader.as_ref() != Some(&replicator.0.name) {
             return Ok(());
         }
-        for (&(id, _), first_seen) in &self.renewals {
-            let age = checked_at.saturating_duration_since(*first_seen);
-            if age > config.publication_timeout {
-                catalog.propose(Command::Abort { id }).await??;
-            } else if age > ABANDONMENT_TIMEOUT
-                && state.get_publication_provenance(id).is_some()
-                && !state.is_abandoned(id)
-                && self.removal.is_none_or(|removal| removal.id != id)
-            {
-                catalog.propose(Command::Abandon { id }).await??;
+        let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
+        let (now, state) = match replicator.read_elapsed_time() {
+            Some(_) => {
+                self.advance_time(replicator).await?;
+                let state = catalog.subscribe().borrow().clone();
+                self.expire_publications(replicator, &state).await?;
+                (state.get_elapsed_time(), state)
             }
-        }
-        // Without the clocks of a majority, only `max_generations` takes effect.
-        let time = read_time_bounds(replicator, ClusterTime::is_expiry_time_precise).await;
-        let now = time.map_or(0, |time| time.steady.earliest);
-        if let Some(command) = create_expiry_command(&state, config, now) {
+            // Catalog format 6 has Unix times. Without a majority's, only `max_generations` applies.
+            None => {
+                let time = replicator.read_majority_time().await.unwrap_or(0);
+                (
+                    ElapsedTime::from_seconds(time),
+                    catalog.subscribe().borrow().clone(),
+                )
+            }
+        };
+        let expiries = plan_retention(&state, config, now).expiries;
+        if let Some(command) = state.create_expiry_command(expiries) {
             catalog.propose(command).await??;
         }
         if self.removal.is_none() {
             self.stage_removal(replicator, &state, now).await?;
         }
         self.finish_removal(replicator).await
+    }
+
+    /// Records this origin's reading if a duration has ended by it, or if a restart would lose much.
+    async fn advance_time(&self, replicator: &Replicator) -> anyhow::Result<()> {
+        let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
+        let state = catalog.subscribe().borrow().clone();
+        let recorded = state.get_elapsed_time();
+        let publications = state.iter_publications().flat_map(|(id, renewed_at)| {
+            let abandonment = (!state.is_abandoned(id)).then_some(ABANDONMENT_TIMEOUT);
+            (abandonment.into_iter().chain([config.publication_timeout]))
+                .map(move |timeout| renewed_at + timeout)
+        });
+        let paths = (self.path_search.and_then(|search| search.next_deadline)).map(|deadline| {
+            find_paced_removal_time(&state, config, recorded)
+                .map_or(deadline, |paced| paced.max(deadline))
+        });
+        let deadlines = (publications.chain(paths))
+            .chain(plan_retention(&state, config, recorded).next_deadline);
+        let deadline = deadlines.filter(|deadline| *deadline > recorded).min();
+        let Some((deadline, reading)) = deadline.zip(replicator.read_elapsed_time()) else {
+            return Ok(());
+        };
+        let interval = get_recording_interval(deadline.get_duration_since(recorded));
+        // On full disks, the log's reserved space is for the entries that can free some.
+        if reading.time >= deadline
+            || (reading.time >= recorded + interval
+                && catalog.check_reserved_log_space(true).await.is_ok())
+        {
+            catalog.propose(Command::AdvanceTime(reading)).await??;
+            catalog.read_barrier().await?;
+        }
+        Ok(())
+    }
+
+    async fn expire_publications(
+        &self,
+        replicator: &Replicator,
+        state: &CatalogState,
+    ) -> anyhow::Result<()> {
+        let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
+        for (id, renewed_at) in state.iter_publications() {
+            let has_ended = |timeout| renewed_at + timeout <= state.get_elapsed_time();
+            if has_ended(config.publication_timeout) {
+                catalog.propose(Command::Abort { id }).await??;
+            } else if has_ended(ABANDONMENT_TIMEOUT)
+                && !state.is_abandoned(id)
+                && self.removal.is_none_or(|removal| removal.id != id)
+            {
+                catalog.propose(Command::Abandon { id }).await??;
+            }
+        }
+        Ok(())
     }
 
     async fn finish_removal(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
@@ -162,33 +207,43 @@ impl Expirer {
         Ok(())
     }
 
-    /// Opens `self.removal` if paths are due at Unix time `now`.
+    /// Opens `self.removal` if paths are due at `now`.
     async fn stage_removal(
         &mut self,
         replicator: &Replicator,
         state: &CatalogState,
-        now: u64,
+        now: ElapsedTime,
     ) -> anyhow::Result<()> {
         let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
         let base_generation = state.generation();
-        if self.next_path_expiry.0 == base_generation && now < self.next_path_expiry.1 {
-            return Ok(());
-        }
         let paced_time = find_paced_removal_time(state, config, now);
-        if paced_time.is_some_and(|time| now < time) {
+        let is_paused = paced_time.is_some_and(|time| now < time);
+        if self.path_search.is_some_and(|search| {
+            search.generation == base_generation
+                && (is_paused || search.next_deadline.is_none_or(|deadline| now < deadline))
+        }) {
             return Ok(());
         }
         let tree = state.get_current_tree().clone();
         let mut expired = replicator
             .run_blocking(move |_| tree.find_expired_paths(now))
             .await;
-        if expired.paths.is_empty() {
-            self.next_path_expiry = (base_generation, expired.next_expiry);
+        self.path_search = Some(PathSearch {
+            generation: base_generation,
+            next_deadline: if expired.paths.is_empty() {
+                expired.next_deadline
+            } else {
+                Some(now)
+            },
+        });
+        if expired.paths.is_empty() || is_paused {
             return Ok(());
         }
         if paced_time.is_none() {
             retain_first_archive(state, &mut expired.paths);
         }
+        // It becomes the date of the listings, which one clock that is ahead must not set.
+        let time = (replicator.read_majority_time().await?).min(get_unix_time());
         let provenance = Provenance {
             author: replicator.0.name.clone(),
             prefix: Some(CatalogPath::find_common_prefix(&expired.paths)),
@@ -206,11 +261,11 @@ impl Expirer {
         });
         let begin = Command::BeginScoped {
             id,
-            time: now,
+            time,
             provenance,
             quota: None,
         };
-        catalog.propose(begin).await??;
+        catalog.propose(replicator.attach_time(begin)).await??;
         for (batch_index, &batch) in batches.iter().enumerate() {
             catalog
                 .propose(Command::Stage {
@@ -233,15 +288,20 @@ mod tests {
     #[test]
     fn removals_are_paced_while_they_fill_a_fifth_of_the_history() {
         let config = PublishingConfig::default();
-        for (count, description, now, expected) in [
-            (199, REMOVAL_DESCRIPTION, 300, None),
-            (200, REMOVAL_DESCRIPTION, 300, Some(200 + 3600)),
-            (200, REMOVAL_DESCRIPTION, 1 + 48 * 3600, None),
-            (200, "publish", 300, None),
+        for (count, description, age, is_paced) in [
+            (199, REMOVAL_DESCRIPTION, Duration::ZERO, false),
+            (200, REMOVAL_DESCRIPTION, Duration::ZERO, true),
+            (200, REMOVAL_DESCRIPTION, Duration::from_hours(45), false),
+            (200, "publish", Duration::ZERO, false),
         ] {
-            let mut state = CatalogState::default();
+            let mut state = CatalogState::new();
             (0..count).for_each(|_| publish_generation(&mut state, "a", description));
-            assert_eq!(find_paced_removal_time(&state, &config, now), expected);
+            let latest = state.get_commit_time(count).unwrap();
+            let expected = is_paced.then(|| latest + Duration::from_hours(1));
+            assert_eq!(
+                find_paced_removal_time(&state, &config, latest + age),
+                expected
+            );
         }
     }
 }

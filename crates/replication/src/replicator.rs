@@ -17,8 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     PublishingConfig,
     admin::CommitQueue,
-    audit,
-    clock::{self, SavedClock},
+    audit, clock,
     copies::MAX_EXAMINATION_COUNT,
     disk_probe::DiskProbe,
     exchange::Exchange,
@@ -45,7 +44,7 @@ pub(super) struct ReplicatorState {
     pub commit_queue: CommitQueue,
     pub inventory: Inventory,
     pub disk_probe: DiskProbe,
-    pub steady_clock: SavedClock,
+    pub stopwatch: Mutex<splitkey_catalog::state::Stopwatch>,
     pub exchange: Arc<Exchange>,
     pub free_space: Arc<FreeSpace>,
     /// The blobs that the last round of repair could not fetch.
@@ -91,7 +90,7 @@ impl Replicator {
             config,
             commit_queue: CommitQueue::default(),
             disk_probe: DiskProbe::new(store.clone()),
-            steady_clock: SavedClock::load(store.get_directory()),
+            stopwatch: Mutex::default(),
             client_permits: Mutex::default(),
             inventory: Inventory::new(store.clone()),
             store,
@@ -127,7 +126,7 @@ impl Replicator {
             progress::find_paths_periodically(replicator.clone()).boxed(),
             unconfirmed_blobs::confirm_periodically(replicator.clone()).boxed(),
             replicator.0.disk_probe.clone().probe_periodically().boxed(),
-            clock::save_periodically(replicator.clone()).boxed(),
+            clock::run_stopwatch(replicator.clone()).boxed(),
         ] {
             let stop_signal = replicator.0.stop_signal.clone();
             splitkey_link::spawn_supervised(stop_signal.run_until_cancelled_owned(task).map(drop));

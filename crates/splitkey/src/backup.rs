@@ -160,20 +160,19 @@ pub fn list_retained_blobs(state: &CatalogState) -> BTreeSet<BlobRef> {
 
 /// Prints the paths of `blobs` in the retained generations, each with `problem`.
 pub fn warn_about_blobs(state: &CatalogState, blobs: &BTreeSet<BlobRef>, problem: &str) {
-    let (root, mut newer_tree) = (CatalogPath::default(), &Tree::default());
-    for (generation, tree) in Vec::from_iter(state.iter_trees()).into_iter().rev() {
+    let warn_about_differences = |tree: &Tree, newer_tree: &Tree, location: &str| {
+        let root = CatalogPath::default();
         let _ = tree.visit_differences(newer_tree, &root, &root, |path, entry| {
             let blob = entry.as_ref().and_then(|entry| entry.content.as_blob());
             if blob.is_some_and(|blob| blobs.contains(blob)) {
-                match generation == state.generation() {
-                    true => splitkey_publisher::print_diagnostic!("warning: {path} {problem}"),
-                    false => splitkey_publisher::print_diagnostic!(
-                        "warning: {path} of generation {generation} {problem}"
-                    ),
-                }
+                splitkey_publisher::print_diagnostic!("warning: {path}{location} {problem}");
             }
             ControlFlow::<()>::Continue(())
         });
-        newer_tree = tree;
+    };
+    warn_about_differences(state.get_current_tree(), &Tree::default(), "");
+    for version in state.iter_past_versions(0) {
+        let location = format!(" of generation {}", version.generation);
+        warn_about_differences(version.tree, version.successor, &location);
     }
 }

@@ -22,7 +22,7 @@ from regressions.support.tcp_proxies import start_link
 @pytest.mark.bug("H65")
 @pytest.mark.bug("H65", "--enclosing")
 @pytest.mark.bug("H65", "--first")
-@pytest.mark.bug("H65", "--same-prefix", xfail=True, strict=False)
+@pytest.mark.bug("H65", "--same-prefix")
 def test_unchanged_publishes_starve_other_job():
     with Cluster() as cluster:
         top_level, archive = cluster.directory / "initial", cluster.directory / "debian"

@@ -22,7 +22,7 @@ IS_MAJORITY = "--majority" in ARGUMENTS
 
 @pytest.mark.bug("L21")
 @pytest.mark.bug("L21", "--restart")
-@pytest.mark.bug("L21", "--majority", xfail=True, strict=False)
+@pytest.mark.bug("L21", "--majority")
 def test_clock_ahead_expires_early():
     with ConsensusCluster(3 if IS_MAJORITY else 1) as cluster:
         adjusted_origins = cluster.origins[:2]

@@ -17,7 +17,7 @@ from regressions.support.clocks import AdjustableClock
 from regressions.support.consensus import ConsensusCluster
 
 
-@pytest.mark.bug("B34", xfail=True, strict=False)
+@pytest.mark.bug("B34")
 def test_corrected_clock_keeps_paths():
     with ConsensusCluster(1, 1) as cluster:
         origin, clock = cluster.origins[0], AdjustableClock(cluster, [])

@@ -20,7 +20,7 @@ IMMUTABLE_PREFIX = "/releases/pool" if "--sibling" in ARGUMENTS else "/releases"
 
 
 @pytest.mark.bug("L60")
-@pytest.mark.bug("L60", "--sibling", xfail=True, strict=False)
+@pytest.mark.bug("L60", "--sibling")
 def test_enclosing_immutable_prefix_merges_archives():
     with Cluster(origin_settings=["publishing.minimum_retention=1s"]) as cluster:
 

@@ -19,7 +19,7 @@ ARCHIVE = "/project-0" if IS_SHARED else "/debian"
 
 
 @pytest.mark.bug("L58")
-@pytest.mark.bug("L58", "--shared", xfail=True, strict=False)
+@pytest.mark.bug("L58", "--shared")
 def test_generation_limit_spreads_root_job():
     with Cluster(origin_settings=["publishing.max_generations=50"]) as cluster:
         for index in range(10):

@@ -15,7 +15,7 @@ from regressions.support.disks import get_blob_path
 from regressions.support.waiting import measure_wait_time
 
 
-@pytest.mark.bug("B80", xfail=True, strict=False)
+@pytest.mark.bug("B80")
 def test_removed_inner_archive_keeps_files():
     with Cluster(origin_settings=["publishing.minimum_retention=1s", "publishing.audit_interval=1s"]) as cluster:
         if not IS_CONTROL:

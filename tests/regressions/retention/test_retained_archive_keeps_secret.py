@@ -18,7 +18,7 @@ from regressions.support.http_client import fetch_path
 
 
 @pytest.mark.bug("X48")
-@pytest.mark.bug("X48", "--directory", xfail=True, strict=False)
+@pytest.mark.bug("X48", "--directory")
 def test_retained_archive_keeps_secret():
     with Cluster(origin_settings=["publishing.minimum_retention=1s"]) as cluster:
         cluster.publish_files({"index": b"first"}, "--prefix", "/pub/docs")

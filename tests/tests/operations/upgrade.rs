@@ -396,3 +396,73 @@ fn backup_of_the_third_release_restores_whole() -> Result<()> {
     assert_eq!(cluster.get(0, "/newer")?.status, 404);
     Ok(())
 }
+
+/// Written by `create-data-0.4.0`.
+const FOURTH_FIXTURE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.4.0.tar.gz");
+
+#[test]
+fn data_directories_of_the_fourth_release_open_whole() -> Result<()> {
+    let cluster = Cluster::start_from_archive(ClusterOptions::new(3, 1), FOURTH_FIXTURE_PATH)?;
+    let run_admin = |arguments: &str| cluster.create_admin_command(arguments).run_checked();
+    let read_file = |name: &str| fs::read_to_string(cluster.state_directory.join(name));
+    let marker = cluster.origins[0]
+        .data_directory
+        .join("catalog/FORMAT-splitkey-catalog-7");
+    wait_until("the format is raised", || marker.exists())?;
+    assert_fixture_content_is_served(&cluster)?;
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    for line in read_file("validators")?.lines() {
+        let fields = Vec::from_iter(line.split('\t'));
+        for condition in [
+            ("If-None-Match", fields[1]),
+            ("If-Modified-Since", fields[2]),
+        ] {
+            assert_eq!(client.get(fields[0], &[condition])?.status, 304, "{line}");
+        }
+    }
+    let generations = read_file("generations")?;
+    assert_eq!(generations.lines().count(), 6);
+    for (generation, prefix) in generations.lines().filter_map(|line| line.split_once(' ')) {
+        let listing = run_admin(&format!("ls -R {prefix} --generation {generation}"))?;
+        let lines = listing
+            .lines()
+            .map(|line| match line.split_once("(expires") {
+                Some((start, _)) => format!("{start}(expires\n"),
+                None => format!("{line}\n"),
+            });
+        assert_eq!(
+            String::from_iter(lines),
+            read_file(&format!("listings/{generation}"))?
+        );
+    }
+    let archives: serde_json::Value = serde_json::from_str(&run_admin("archives --json")?)?;
+    let prefixes =
+        (archives["archives"].as_array().into_iter().flatten()).map(|archive| &archive["prefix"]);
+    assert_eq!(
+        Vec::from_iter(prefixes),
+        ["/", "/debian", "/debian/security", "/fedora"]
+    );
+    assert_eq!(archives["archives"][3]["last_publish"]["author"], "admin");
+    assert_contains(&run_admin("hold --list")?, &["/fedora"]);
+    run_admin("rollback 3 --prefix debian/security")?;
+    assert_eq!(
+        cluster.get(0, "/debian/security/index")?.get_text(),
+        "first"
+    );
+
+    // The publish that was open has kept its upload.
+    let source = cluster.create_directory()?;
+    fs::write(source.join("file"), vec![0; 1_000_000])?;
+    let output = (cluster
+        .create_admin_command("publish --prefix unfinished")
+        .arg(source))
+    .run_checked()?;
+    assert_contains(&output, &["uploaded 0 blobs"]);
+    // The earlier format's backup is an ancestor of the migrated site.
+    (cluster
+        .create_admin_command("backup --verify")
+        .arg(cluster.state_directory.join("backup")))
+    .run_checked()?;
+    Ok(())
+}

@@ -55,11 +55,17 @@ fn a_leader_whose_clock_is_ahead_expires_nothing_early() -> Result<()> {
     assert_eq!(run_admin(&cluster, "history")?, history);
     assert_eq!(fetch_text(&cluster, "/pool/c")?, "3");
 
-    // Two of three clocks decide.
+    // Nor does a majority of the clocks end a duration.
     restart_with_clock_offset(&cluster, &cluster.origins[1], "+3d")?;
-    wait_until("the path expires", || {
-        fetch_text(&cluster, "/pool/c").is_ok_and(|text| text == "404")
-    })
+    let other = Source::create(&cluster, &[("kept", "1"), ("omitted", "2")])?;
+    other.publish("--prefix other")?;
+    fs::remove_file(other.root.join("omitted"))?;
+    other.publish("--prefix other --delete-after 1s")?;
+    wait_until("the path with the short delay expires", || {
+        fetch_text(&cluster, "/other/omitted").is_ok_and(|text| text == "404")
+    })?;
+    assert_eq!(fetch_text(&cluster, "/pool/c")?, "3");
+    run_admin(&cluster, "rollback 1 --prefix pool").map(drop)
 }
 
 /// Returns `command` with its wall clock shifted by `offset`.
@@ -76,12 +82,12 @@ fn read_unix_time() -> Result<u64> {
 }
 
 #[test]
-fn delete_after_counts_from_the_later_of_the_publishers_clock_and_an_origins() -> Result<()> {
+fn delete_after_counts_from_the_commit_whatever_the_publishers_clock() -> Result<()> {
     const HOUR: u64 = 3600;
     let cluster = Cluster::start(1, 1)?;
     // The credentials must be valid on a clock that is behind, so the origin's is moved instead.
     restart_with_clock_offset(&cluster, &cluster.origins[0], "+5h")?;
-    for (name, publisher_offset, expected_hours) in [("behind", "+0h", 6), ("ahead", "+8h", 9)] {
+    for (name, publisher_offset) in [("behind", "+0h"), ("ahead", "+8h")] {
         let source = Source::create(&cluster, &[("kept", "1"), ("omitted", "2")])?;
         source.publish(&format!("--prefix {name}"))?;
         fs::remove_file(source.root.join("omitted"))?;
@@ -93,7 +99,7 @@ fn delete_after_counts_from_the_later_of_the_publishers_clock_and_an_origins() -
         let entry: serde_json::Value = serde_json::from_str(&listing)?;
         let expires_at = entry["expires_at"].as_u64().context(listing)?;
         assert!(
-            (start..=end + 1).contains(&(expires_at - expected_hours * HOUR)),
+            (start..=end + 2).contains(&(expires_at - 6 * HOUR)),
             "{name}: {expires_at} for a publish at {start}"
         );
     }

@@ -10,24 +10,6 @@ use crate::history::{Event, Exchange, Response, WriteOutcome};
 use crate::model::{Model, get_last_modified};
 use crate::{Guarantee, Report};
 
-/// Microseconds for which libfaketime may keep an offset after its fault has ended.
-const CLOCK_RESET_DELAY: u64 = 2_000_000;
-
-/// Expiry follows a majority's clocks. One fault skews a minority, but two at once may skew more.
-fn has_concurrent_clock_faults(history: &[Event], period: &std::ops::Range<u64>) -> bool {
-    let faults = Vec::from_iter(history.iter().filter_map(|event| match event {
-        Event::Fault { time, kind, nodes } if kind == "SkewOriginClock" => Some((time, nodes)),
-        _ => None,
-    }));
-    faults.iter().any(|(time, nodes)| {
-        faults.iter().any(|(other_time, other_nodes)| {
-            let end = time.end.min(other_time.end) + CLOCK_RESET_DELAY;
-            nodes != other_nodes
-                && time.start.max(other_time.start).max(period.start) < end.min(period.end)
-        })
-    })
-}
-
 /// The highest generation, or version of the settings, recorded up to each time.
 #[derive(Clone, Default)]
 pub struct Timeline(BTreeMap<u64, u64>);
@@ -98,12 +80,7 @@ pub fn check_writes(history: &[Event], model: &Model, report: &mut Report) -> Wr
     for event in history {
         if let Event::Expiry { generation, period } = event {
             let generation = skip_foreign_generations(*generation);
-            let time = if has_concurrent_clock_faults(history, period) {
-                period.start
-            } else {
-                period.end
-            };
-            order.possible.record_generation(time, generation);
+            order.possible.record_generation(period.end, generation);
             report.add_count("expiries of --delete-after", 1);
         }
     }

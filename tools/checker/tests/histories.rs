@@ -403,7 +403,10 @@ fn omitted_path_stays_for_its_period() {
     assert_violations(create_history(390), &[Freshness]);
     for (faults, expected) in [
         (vec![(300..350, "origin-1")], &[Freshness][..]),
-        (vec![(300..350, "origin-1"), (320..380, "origin-2")], &[]),
+        (
+            vec![(300..350, "origin-1"), (320..380, "origin-2")],
+            &[Freshness],
+        ),
         (
             vec![(300..350, "origin-1"), (400..450, "origin-2")],
             &[Freshness],

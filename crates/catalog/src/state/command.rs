@@ -8,7 +8,10 @@ use std::{fmt, num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
-use super::{CatalogPath, CommitLimits, Expiry, ExtensionCommand, FormatVersion, Quota};
+use super::{
+    CatalogPath, CommitLimits, ElapsedTime, ExtensionCommand, FormatVersion, HistoryExpiry, Quota,
+    TimeReading,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -30,19 +33,57 @@ impl Content {
 /// In seconds. As a Unix time it is in 2001.
 pub const MAX_EXPIRY_DELAY: u32 = 1_000_000_000;
 
+/// When the leader removes a path, in a new generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "NonZeroU32", into = "NonZeroU32")]
+pub enum PathExpiry {
+    /// Seconds after the commit, from 1 to [`MAX_EXPIRY_DELAY`]. The commit makes it a deadline.
+    Delay(u32),
+    /// In whole seconds.
+    Deadline(ElapsedTime),
+}
+
+impl PathExpiry {
+    pub fn as_deadline(self) -> Option<ElapsedTime> {
+        match self {
+            Self::Delay(_) => None,
+            Self::Deadline(time) => Some(time),
+        }
+    }
+}
+
+/// The encoding, which a node of the tree also stores. No deadline is as small as a delay.
+impl From<NonZeroU32> for PathExpiry {
+    fn from(seconds: NonZeroU32) -> Self {
+        match seconds.get() {
+            delay @ ..=MAX_EXPIRY_DELAY => Self::Delay(delay),
+            deadline => Self::Deadline(ElapsedTime::from_seconds(deadline.into())),
+        }
+    }
+}
+
+impl From<PathExpiry> for NonZeroU32 {
+    fn from(expiry: PathExpiry) -> Self {
+        let seconds = match expiry {
+            PathExpiry::Delay(delay) => delay.min(MAX_EXPIRY_DELAY),
+            PathExpiry::Deadline(time) => (u32::try_from(time.round_up_to_seconds()))
+                .map_or(u32::MAX, |seconds| seconds.max(MAX_EXPIRY_DELAY + 1)),
+        };
+        Self::new(seconds).unwrap_or(Self::MIN)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub content: Content,
-    /// Unix time after which the leader removes the path in a new generation. From catalog format 5,
-    /// a staged value up to [`MAX_EXPIRY_DELAY`] counts from the time of the commit.
-    pub expires_at: Option<NonZeroU32>,
+    pub expiry: Option<PathExpiry>,
 }
 
 impl From<Content> for Entry {
     fn from(content: Content) -> Self {
         Self {
             content,
-            expires_at: None,
+            expiry: None,
         }
     }
 }
@@ -76,6 +117,13 @@ pub enum Change {
     /// Records that the publication has not compared this path or any below it. If it changes nothing,
     /// it then does not conflict with changes there.
     MarkUncompared(CatalogPath),
+    /// Records that the publication has compared only the paths so marked, all below them, and the
+    /// entries of their parents. If it changes nothing, it then conflicts with no other change.
+    MarkCompared(CatalogPath),
+    /// Names the prefix of the published directory, where the publication's own prefix is wider.
+    NameArchive(CatalogPath),
+    /// Makes this directory an archive, or returns its paths to the enclosing one.
+    SetArchive(CatalogPath, bool),
 }
 
 impl Change {
@@ -88,6 +136,9 @@ impl Change {
             | Self::SetHeld(path, _)
             | Self::MarkPrivate(path)
             | Self::MarkUncompared(path)
+            | Self::MarkCompared(path)
+            | Self::NameArchive(path)
+            | Self::SetArchive(path, _)
             | Self::AllowReplacement(path) => Some(path),
             Self::SetTakenDown(..) => None,
         }
@@ -178,7 +229,7 @@ pub enum Command {
     Abort {
         id: PublicationId,
     },
-    /// Discards the generations before `oldest_retained` and releases their blobs.
+    /// Discards what only the generations before `oldest_retained` need.
     ExpireGenerations {
         oldest_retained: u64,
     },
@@ -204,8 +255,24 @@ pub enum Command {
         id: PublicationId,
     },
     CommitWithLimits(CommitRequest),
-    /// Discards or narrows these generations, other than the current one.
+    /// Discards or narrows these generations, other than the current one. It has no effect from
+    /// catalog format 7.
     ExpireListedGenerations(Vec<(u64, Expiry)>),
+    ExpireHistory(Vec<HistoryExpiry>),
+    /// Advances the counter of elapsed time.
+    AdvanceTime(TimeReading),
+    /// Like `AdvanceTime`, and then applies a command that starts a duration.
+    Timed(TimeReading, Box<Command>),
+}
+
+/// What catalog formats 3 to 6 do to a generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    Whole,
+    /// Narrows the generation to this prefix, unless it is outside the retained one.
+    Outside(CatalogPath),
+    /// Like `Outside`, for several prefixes. It needs catalog format 6.
+    OutsideAll(Vec<CatalogPath>),
 }
 
 /// The fields of [`Command::Commit`], and its limits.

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Change, CommitLimits, Content, Entry, FileAttributes, HistoryUsage, Rejection,
-    Tree,
+    CatalogPath, Change, CommitLimits, Content, ElapsedTime, Entry, FileAttributes, HistoryUsage,
+    PathExpiry, Rejection, Tree,
+    archives::ArchiveChanges,
     former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
@@ -14,7 +15,7 @@ use super::{
     site::Site,
     sorted_map::SortedMap,
     symlink_dates::TrackingLimits,
-    tree::{Kind, Node, UNIX_EPOCH_DATE, is_expiry_delay},
+    tree::{Kind, Node, UNIX_EPOCH_DATE},
 };
 
 /// Each this many bytes of a change's path and target count as one more staged path.
@@ -39,6 +40,7 @@ pub(super) struct Draft {
     has_expiry_delays: bool,
 
     pub history_usage: HistoryUsage,
+    pub archive_changes: ArchiveChanges,
 }
 
 impl Draft {
@@ -56,6 +58,7 @@ impl Draft {
             has_expiry_delays: false,
 
             history_usage: HistoryUsage::default(),
+            archive_changes: ArchiveChanges::default(),
         }
     }
 
@@ -75,11 +78,14 @@ impl Draft {
     ) -> Result<(), Rejection> {
         let path = match change {
             Change::Put(path, _) | Change::PutFile(path, ..) | Change::Remove(path) => path,
-            Change::SetImmutable(..) | Change::SetHeld(..) | Change::AllowReplacement(_)
+            Change::SetImmutable(..)
+            | Change::SetHeld(..)
+            | Change::AllowReplacement(_)
+            | Change::SetArchive(..)
                 if self.prefix_change_count >= MAX_PREFIX_COUNT =>
             {
                 return Err(Rejection::Refused(format!(
-                    "one command may name at most {MAX_PREFIX_COUNT} immutable or held prefixes"
+                    "one command may name at most {MAX_PREFIX_COUNT} immutable or held prefixes or archives"
                 )));
             }
             _ => return Ok(()),
@@ -197,7 +203,20 @@ impl Draft {
                 self.prefix_change_count += 1;
                 self.replaceable_prefixes.set_membership(prefix, true);
             }
-            Change::MarkPrivate(_) | Change::MarkUncompared(_) => {}
+            Change::NameArchive(prefix) => self.archive_changes.named = Some(prefix.clone()),
+            Change::SetArchive(prefix, is_archive) => {
+                if prefix.is_root() && !is_archive {
+                    return Err(Rejection::Refused("/ is always an archive".into()));
+                }
+                if *is_archive && !self.site.tree.is_directory(prefix) {
+                    return Err(Rejection::Refused(format!(
+                        "{prefix} is not a directory, so it cannot be an archive"
+                    )));
+                }
+                self.prefix_change_count += 1;
+                (self.archive_changes.memberships).insert(prefix.clone(), *is_archive);
+            }
+            Change::MarkPrivate(_) | Change::MarkUncompared(_) | Change::MarkCompared(_) => {}
             Change::SetTakenDown(blob, is_taken_down) => {
                 self.takedowns.insert(*blob, *is_taken_down);
             }
@@ -228,10 +247,9 @@ impl Draft {
         Ok(blob)
     }
 
-    /// Turns the staged expiry delays into times, for a commit at Unix time `time`.
-    pub fn start_expiry_delays(&mut self, time: u64) {
+    /// Turns the staged expiry delays into deadlines that count from `time`.
+    pub fn start_expiry_delays(&mut self, time: ElapsedTime) {
         if self.has_expiry_delays {
-            let time = u32::try_from(time).unwrap_or(u32::MAX);
             Arc::make_mut(&mut self.site.tree.0).start_expiry_delays(time);
         }
     }
@@ -269,7 +287,7 @@ impl Draft {
 
     /// Charges a path's removal when it gets an expiry time, because the leader makes that removal.
     fn charge_expiry(&mut self, path: &CatalogPath, entry: &Entry, had_expiry: bool) {
-        let sign = i64::from(entry.expires_at.is_some()) - i64::from(had_expiry);
+        let sign = i64::from(entry.expiry.is_some()) - i64::from(had_expiry);
         if let Content::Symlink(target) = &entry.content {
             self.history_usage.symlink_size +=
                 sign * HistoryUsage::measure_symlink(path.as_bytes(), target);
@@ -284,7 +302,7 @@ impl Draft {
         entry: &Entry,
         attributes: &FileAttributes,
     ) -> Result<Option<BlobRef>, Rejection> {
-        self.has_expiry_delays |= entry.expires_at.is_some_and(is_expiry_delay);
+        self.has_expiry_delays |= matches!(entry.expiry, Some(PathExpiry::Delay(_)));
         let old = self.site.tree.0.get_node(path.as_bytes()).cloned();
         if let Some(old) = &old
             && old.to_entry().content == entry.content
@@ -292,7 +310,7 @@ impl Draft {
             self.charge_expiry(path, entry, old.get_expiry().is_some());
             if old.to_entry() != *entry {
                 // Clients cannot see an expiry time, so no date changes.
-                self.set_node(path, Some(old.clone().with_expiry(entry.expires_at)), 0)?;
+                self.set_node(path, Some(old.clone().with_expiry(entry.expiry)), 0)?;
             }
             return Ok(None);
         }

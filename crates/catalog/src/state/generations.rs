@@ -1,16 +1,14 @@
-//! The retained generations and their expiry.
-//!
-//! A generation is a tree of the whole site. If one archive's old generations stayed whole, they
-//! would keep every other archive's files of that time on disk. So they are *narrowed* to their
-//! archive: outside it, their tree becomes that of the next retained generation, which costs neither
-//! blobs, memory nor snapshot records.
+//! The retained generations: their descriptions, their trees and their expiry.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
-use super::{CatalogPath, CatalogState, Provenance, Rejection, Totals, Tree};
+use super::{
+    CatalogPath, CatalogState, ElapsedTime, HistoryExpiry, HistoryKey, LastPublish, Provenance,
+    Rejection, Totals, Tree, Version, versions::VersionContent,
+};
 
 const MAX_DESCRIPTION_LENGTH: usize = 1024;
 
@@ -22,20 +20,6 @@ pub struct GenerationSummary {
     pub description: String,
     pub change_count: u64,
     pub totals: Totals,
-}
-
-impl GenerationSummary {
-    /// Returns the `--prefix` of a `publish`. It is below [`Provenance::prefix`] if `--immutable` or
-    /// `--mutable` named a path outside it. Returns `None` for other commands, and if `description`
-    /// may be truncated, is ambiguous, or has escapes in the prefix.
-    pub fn parse_published_prefix(&self) -> Option<CatalogPath> {
-        let is_complete = self.description.chars().count() < MAX_DESCRIPTION_LENGTH;
-        let arguments = self.description.strip_prefix("publish \"")?;
-        match Vec::from_iter(arguments.split("\" at /"))[..] {
-            [_, prefix] if is_complete && !prefix.contains('\\') => CatalogPath::parse(prefix).ok(),
-            _ => None,
-        }
-    }
 }
 
 /// Returns at most `MAX_DESCRIPTION_LENGTH` characters of `description`, with those escaped that
@@ -56,65 +40,199 @@ pub fn sanitize_description(description: &str) -> String {
 pub(super) struct Generation {
     pub summary: GenerationSummary,
     pub nonce: u128,
-    /// `None` in catalog format 1.
-    #[serde(skip)]
+    /// `None` if it was made in catalog format 1.
     pub provenance: Option<Provenance>,
-    #[serde(skip)]
-    pub tree: Tree,
-    /// `tree` is this generation's own only at and below this path and its further retained prefixes.
-    #[serde(skip)]
-    pub retained_prefix: CatalogPath,
+    /// The prefix at which it has published a directory.
+    pub published_archive: Option<CatalogPath>,
+    pub committed_at: ElapsedTime,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Expiry {
-    Whole,
-    /// Narrows the generation to this prefix, unless it is outside the retained one.
-    Outside(CatalogPath),
-    /// Like `Outside`, for several prefixes. It needs catalog format 6.
-    OutsideAll(Vec<CatalogPath>),
+impl Generation {
+    pub fn get_prefix(&self) -> Option<&CatalogPath> {
+        self.provenance.as_ref()?.prefix.as_ref()
+    }
+
+    pub fn describe_publish(&self) -> Option<Arc<LastPublish>> {
+        Some(Arc::new(LastPublish {
+            time: self.summary.published_at,
+            author: self.provenance.as_ref()?.author.clone(),
+            prefix: self.published_archive.clone()?,
+        }))
+    }
+}
+
+/// How much of each path a read of an earlier generation needs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ReadDepth {
+    /// The tree lacks the nested archives whose versions have expired.
+    OwnArchive,
+    NestedArchives,
+}
+
+/// The archives of one generation.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GenerationArchives {
+    /// The prefix at which the generation has published a directory.
+    pub published: Option<CatalogPath>,
+    /// Tells for each archive whether its version is retained.
+    pub retention: BTreeMap<CatalogPath, bool>,
+}
+
+/// An earlier version of an archive.
+pub struct PastVersion<'a> {
+    pub generation: u64,
+    pub tree: &'a Tree,
+    /// A retained tree that has the archive's next content.
+    pub successor: &'a Tree,
 }
 
 impl CatalogState {
     /// Fails unless the whole site is retained in `generation`.
-    pub fn get_tree(&self, generation: u64) -> Result<&Tree, Rejection> {
-        self.get_tree_for_paths(generation, &[CatalogPath::default()])
+    pub fn get_tree(&self, generation: u64) -> Result<Tree, Rejection> {
+        self.get_tree_for_paths(
+            generation,
+            &[CatalogPath::default()],
+            ReadDepth::NestedArchives,
+        )
     }
 
-    /// Returns a tree that is that of `generation` at and below each of `paths`.
+    /// Returns a tree that is that of `generation` at and below each of `paths`, as far as `depth` asks.
     pub fn get_tree_for_paths(
         &self,
         generation: u64,
         paths: &[CatalogPath],
-    ) -> Result<&Tree, Rejection> {
-        let resolved = self.resolve_generation(generation);
-        if resolved == self.resolve_generation(self.generation) {
-            return Ok(&self.site.tree);
+        depth: ReadDepth,
+    ) -> Result<Tree, Rejection> {
+        let number = self.resolve_generation(generation);
+        if number == self.resolve_generation(self.generation) {
+            return Ok(self.site.tree.clone());
         }
-        let retained = self.generations.get(&resolved);
-        let retained = retained.ok_or(Rejection::GenerationNotRetained(generation))?;
-        if paths.iter().all(|path| self.is_retained_at(resolved, path)) {
-            Ok(&retained.tree)
-        } else {
-            Err(Rejection::GenerationNotRetained(generation))
+        let (history, expired) = (
+            self.get_history(),
+            Rejection::GenerationNotRetained(generation),
+        );
+        history.generations.get(&number).ok_or(expired.clone())?;
+        let prefix = CatalogPath::find_common_prefix(paths);
+        let mut archives = Vec::from_iter(prefix.iter_ancestors());
+        archives.reverse();
+        archives.extend(history.iter_archives_within(&prefix).cloned());
+        let (mut tree, mut retention) = (Tree::default(), BTreeMap::new());
+        for archive in archives {
+            let content = history.get_content(&archive, number);
+            if let Some(own) = content.as_tree() {
+                tree.copy_subtree(&archive, own);
+            }
+            if !matches!(content, VersionContent::Absent) {
+                retention.insert(archive, content.as_tree().is_some());
+            }
         }
+        let expired_archives =
+            Vec::from_iter(retention.iter().filter(|(_, is_retained)| !**is_retained));
+        let is_retained = |path: &CatalogPath| {
+            let mut owners = std::iter::once(path.clone()).chain(path.iter_ancestors());
+            owners.find_map(|owner| retention.get(&owner)) != Some(&false)
+                && (depth == ReadDepth::OwnArchive
+                    || !expired_archives
+                        .iter()
+                        .any(|(archive, _)| path.contains(archive)))
+        };
+        (expired_archives.is_empty() || paths.iter().all(is_retained))
+            .then_some(tree)
+            .ok_or(expired)
+    }
+
+    pub fn get_generation_archives(
+        &self,
+        generation: u64,
+    ) -> Result<GenerationArchives, Rejection> {
+        let (history, number) = (self.get_history(), self.resolve_generation(generation));
+        let retained = history.generations.get(&number);
+        if retained.is_none() && number != self.resolve_generation(self.generation) {
+            return Err(Rejection::GenerationNotRetained(generation));
+        }
+        let retention = history.versions.keys().flatten().filter_map(|archive| {
+            let content = history.get_content(archive, number);
+            (!matches!(content, VersionContent::Absent))
+                .then(|| (archive.clone(), content.as_tree().is_some()))
+        });
+        Ok(GenerationArchives {
+            published: retained.and_then(|own| own.published_archive.clone()),
+            retention: retention.collect(),
+        })
+    }
+
+    /// Returns the generations in which some archive has expired, each with an archive that retains it.
+    pub fn list_partial_generations(&self) -> BTreeMap<u64, CatalogPath> {
+        let history = self.get_history();
+        // For each number, the change in the count of archives that have expired from there on.
+        let (mut steps, mut retainers) = (BTreeMap::<u64, i64>::new(), BTreeMap::new());
+        for (archive, versions) in &history.versions {
+            let mut was_expired = false;
+            for version in versions.iter() {
+                let is_expired = matches!(version.content, VersionContent::Expired);
+                *steps.entry(version.generation).or_default() +=
+                    i64::from(is_expired) - i64::from(was_expired);
+                was_expired = is_expired;
+                if let Some(archive) = archive.as_ref().filter(|_| version.is_listed()) {
+                    retainers.entry(version.generation).or_insert(archive);
+                }
+            }
+        }
+        let mut expired_count = 0;
+        let partial = steps.into_iter().filter_map(|(number, step)| {
+            expired_count += step;
+            let archive = retainers.get(&number).filter(|_| expired_count > 0)?;
+            Some((number, CatalogPath::clone(archive)))
+        });
+        partial.collect()
     }
 
     /// Iterates over the retained generations, oldest first. Their numbers may have gaps.
     pub fn iter_generations(&self) -> impl Iterator<Item = &GenerationSummary> {
-        self.generations
-            .iter()
-            .map(|(_, retained)| &retained.summary)
+        (self.get_history().generations.iter()).map(|(_, retained)| &retained.summary)
     }
 
-    /// Like [`Self::iter_generations`], with each generation's tree, which may be narrowed.
-    pub fn iter_trees(&self) -> impl Iterator<Item = (u64, &Tree)> {
-        (self.generations.iter()).map(|(generation, retained)| (*generation, &retained.tree))
+    /// Iterates over the archives' versions, oldest first. An archive has ended unless its last one has content.
+    pub fn iter_histories(&self) -> impl Iterator<Item = (&HistoryKey, &[Version])> {
+        (self.get_history().versions.iter()).map(|(archive, versions)| (archive, &versions[..]))
+    }
+
+    /// Iterates over the retained contents that began after `generation` and are not current.
+    pub fn iter_past_versions(&self, generation: u64) -> impl Iterator<Item = PastVersion<'_>> {
+        self.iter_histories().flat_map(move |(_, versions)| {
+            let mut successor = &self.site.tree;
+            let later = versions
+                .iter()
+                .rev()
+                .take_while(move |version| version.generation > generation);
+            later.skip(1).filter_map(move |version| {
+                let tree = version.content.as_tree()?;
+                Some(PastVersion {
+                    generation: version.generation,
+                    tree,
+                    successor: std::mem::replace(&mut successor, tree),
+                })
+            })
+        })
     }
 
     /// Returns `None` if `generation` is not retained, or was made in catalog format 1.
     pub fn get_provenance(&self, generation: u64) -> Option<&Provenance> {
-        self.generations.get(&generation)?.provenance.as_ref()
+        self.get_history()
+            .generations
+            .get(&generation)?
+            .provenance
+            .as_ref()
+    }
+
+    /// Returns `None` if `generation` is not retained.
+    pub fn get_commit_time(&self, generation: u64) -> Option<ElapsedTime> {
+        Some(
+            self.get_history()
+                .generations
+                .get(&generation)?
+                .committed_at,
+        )
     }
 
     /// Iterates over the number, nonce and provenance of each generation and each confirmation after
@@ -123,76 +241,16 @@ impl CatalogState {
         &self,
         number: u64,
     ) -> impl Iterator<Item = (u64, u128, Option<&Provenance>)> {
-        let generations = (self.generations.iter_after(&number))
+        let generations = (self.get_history().generations.iter_after(&number))
             .map(|(number, later)| (*number, later.nonce, later.provenance.as_ref()));
         let confirmations = (self.iter_confirmations_after(number))
             .map(|later| (later.number, later.nonce, later.provenance.as_ref()));
         generations.chain(confirmations)
     }
 
-    /// Iterates over the parts of the site for which `generation` is retained.
-    pub fn iter_retained_prefixes(&self, generation: u64) -> impl Iterator<Item = &CatalogPath> {
-        let further = self.records.further_retained_prefixes.get(&generation);
-        (self.get_retained_prefix(generation).into_iter()).chain(further.into_iter().flatten())
-    }
-
-    pub fn is_retained_at(&self, generation: u64, path: &CatalogPath) -> bool {
-        (self.iter_retained_prefixes(generation)).any(|prefix| prefix.contains(path))
-    }
-
-    /// Returns the first of [`Self::iter_retained_prefixes`].
-    pub fn get_retained_prefix(&self, generation: u64) -> Option<&CatalogPath> {
-        Some(&self.generations.get(&generation)?.retained_prefix)
-    }
-
-    /// Returns the prefixes at which a directory was published, and that have retained generations.
-    pub fn list_archives(&self) -> BTreeSet<CatalogPath> {
-        let prefixes = self.generations.iter().flat_map(|(_, retained)| {
-            let provenance = retained.provenance.as_ref().filter(|own| own.is_archive);
-            [
-                provenance.and_then(|own| own.prefix.as_ref()),
-                Some(&retained.retained_prefix).filter(|prefix| !prefix.is_root()),
-            ]
-        });
-        let recorded = self.records.archives.iter();
-        prefixes.flatten().chain(recorded).cloned().collect()
-    }
-
-    /// Records those of `archives` that contain the prefix of a retained generation or, from catalog
-    /// format 6, for which one is retained or that one has changed.
-    fn record_archives(&mut self, mut archives: BTreeSet<CatalogPath>) {
-        let prefixes = (self.generations.iter())
-            .filter_map(|(_, retained)| retained.provenance.as_ref()?.prefix.clone());
-        let paths = prefixes.flat_map(|prefix| prefix.iter_ancestors().chain([prefix]));
-        let retained_prefixes = (self.generations.iter())
-            .flat_map(|(generation, _)| self.iter_retained_prefixes(*generation).cloned())
-            .filter(|prefix| !prefix.is_root());
-        let paths = paths.chain(retained_prefixes);
-        let mut recorded = BTreeSet::from_iter(paths.filter_map(|path| archives.take(&path)));
-        if let Some(&(oldest, _)) = self.generations.iter().next() {
-            let current = self.resolve_generation(self.generation);
-            recorded.extend(archives.into_iter().filter(|archive| {
-                let date = self.get_change_date(current, archive);
-                date.is_some() && date != self.get_change_date(oldest, archive)
-            }));
-        }
-        self.records.archives = Arc::new(recorded);
-    }
-
-    /// Returns the date of the last change at or below `path` up to `generation`, or `None` if
-    /// `path` is absent. A narrowed generation has later dates outside its prefix.
-    pub fn get_change_date(&self, generation: u64, path: &CatalogPath) -> Option<u64> {
-        let root = &self.generations.get(&generation)?.tree.0;
-        match path.is_root() {
-            true => Some(root.modified),
-            false => Some(root.get_node(path.as_bytes())?.get_modified()),
-        }
-    }
-
-    /// Increases whenever generations expire, in whole or in part.
+    /// Increases whenever versions expire.
     pub fn get_expiry_version(&self) -> u64 {
-        let oldest = self.generations.iter().next();
-        oldest.map_or(0, |(generation, _)| *generation) + self.records.expiry_count
+        self.expiry_version
     }
 
     /// Visits, at least once, each retained blob that was not retained in `earlier`. With the
@@ -205,106 +263,41 @@ impl CatalogState {
         {
             return self.visit_retained_blobs(&Self::default(), visit);
         }
-        let mut previous = &earlier.site.tree;
-        for (_, retained) in self.generations.iter_after(&earlier.generation) {
-            retained.tree.visit_added_blobs(previous, |blob| {
-                if !takedowns.contains(&blob) {
-                    visit(blob);
-                }
-            });
-            previous = &retained.tree;
+        if self.generation <= earlier.generation {
+            return;
+        }
+        let mut visit_served = |blob| {
+            if !takedowns.contains(&blob) {
+                visit(blob);
+            }
+        };
+        (self.site.tree).visit_added_blobs(&earlier.site.tree, &mut visit_served);
+        for version in self.iter_past_versions(earlier.generation) {
+            (version.tree).visit_added_blobs(version.successor, &mut visit_served);
         }
     }
 
+    /// Expires every version that has ended by `oldest_retained`.
     pub(super) fn expire_generations_before(&mut self, oldest_retained: u64) {
+        let expiries = self.iter_histories().filter_map(|(archive, versions)| {
+            let oldest = versions
+                .iter()
+                .rfind(|version| version.generation <= oldest_retained)?;
+            Some(HistoryExpiry {
+                archive: archive.clone(),
+                last_generation: oldest.generation.saturating_sub(1),
+            })
+        });
+        self.expire_history(&Vec::from_iter(expiries));
+    }
+
+    pub(super) fn expire_history(&mut self, expiries: &[HistoryExpiry]) {
+        self.expiry_version += 1;
         let current = self.resolve_generation(self.generation);
-        let generations = Arc::make_mut(&mut self.generations);
-        while let Some(&(oldest, _)) = generations.iter().next()
-            && oldest < oldest_retained.min(current)
-        {
-            generations.remove(&oldest);
+        let expired = Arc::make_mut(&mut self.history).expire_versions(expiries, current);
+        if let Some(last_expired) = expired.last() {
+            self.expire_confirmations(*last_expired);
         }
-    }
-
-    pub(super) fn expire_listed_generations(&mut self, expiries: Vec<(u64, Expiry)>) {
-        self.records.expiry_count += 1;
-        let archives = self.list_archives();
-        let (current, mut last_expired) = (self.resolve_generation(self.generation), 0);
-        for (generation, expiry) in expiries {
-            if generation == current || self.generations.get(&generation).is_none() {
-                continue;
-            }
-            let is_whole = expiry == Expiry::Whole;
-            let mut prefixes = match expiry {
-                Expiry::Whole => Vec::new(),
-                Expiry::Outside(prefix) => vec![prefix],
-                Expiry::OutsideAll(prefixes) => prefixes,
-            };
-            prefixes.retain(|prefix| self.is_retained_at(generation, prefix));
-            let generations = Arc::make_mut(&mut self.generations);
-            let further_prefixes = Arc::make_mut(&mut self.records.further_retained_prefixes);
-            if is_whole {
-                generations.remove(&generation);
-                further_prefixes.remove(&generation);
-                last_expired = last_expired.max(generation);
-            } else if let Some((first, further)) = prefixes.split_first()
-                && let Some(retained) = generations.get_mut(&generation)
-            {
-                Arc::make_mut(retained).retained_prefix = first.clone();
-                match further {
-                    [] => further_prefixes.remove(&generation),
-                    _ => further_prefixes.insert(generation, further.into()),
-                };
-            }
-        }
-        let generations = Arc::make_mut(&mut self.generations);
-        let mut next_tree = self.site.tree.clone();
-        let oldest_first = Vec::from_iter(generations.iter().cloned());
-        for (generation, mut retained) in oldest_first.into_iter().rev() {
-            if retained.retained_prefix.is_root() {
-                next_tree = retained.tree.clone();
-            } else {
-                let further = self.records.further_retained_prefixes.get(&generation);
-                for prefix in further
-                    .into_iter()
-                    .flatten()
-                    .chain([&retained.retained_prefix])
-                {
-                    next_tree.copy_subtree(prefix, &retained.tree);
-                }
-                Arc::make_mut(&mut retained).tree = next_tree.clone();
-                generations.insert(generation, retained);
-            }
-        }
-        self.record_archives(archives);
-        self.expire_confirmations(last_expired);
         self.expire_private_paths();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn published_prefix_is_parsed_only_if_unambiguous() {
-        let truncated = format!("publish \"/src\" at /{}", "a/".repeat(600));
-        for (description, expected) in [
-            (r#"publish "/src at /x" at /a/b c"#, Some("/a/b c")),
-            (r#"publish "/src\" at /x" at /a"#, None),
-            (r#"publish "/src" at /a\nb"#, None),
-            ("rollback to generation 1 at /a", None),
-            (&truncated, None),
-        ] {
-            let summary = GenerationSummary {
-                generation: 1,
-                published_at: 0,
-                description: sanitize_description(description),
-                change_count: 1,
-                totals: Totals::default(),
-            };
-            let expected = expected.map(|prefix| CatalogPath::parse(prefix).unwrap());
-            assert_eq!(summary.parse_published_prefix(), expected, "{description}");
-        }
     }
 }

@@ -1,8 +1,10 @@
 //! The deterministic state machine that origins replicate.
 
+mod archives;
 mod batches;
 mod command;
 mod draft;
+mod elapsed_time;
 mod format;
 mod former_contents;
 mod generations;
@@ -22,6 +24,7 @@ mod symlink_dates;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod versions;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,21 +32,28 @@ use std::{
     sync::Arc,
 };
 
+use archives::Archives;
+pub use archives::{ArchiveSummary, LastPublish};
 pub use command::{
-    Change, Command, CommitRequest, Content, Entry, FileAttributes, MAX_EXPIRY_DELAY, Outcome,
-    Provenance, PublicationId, Rejection,
+    Change, Command, CommitRequest, Content, Entry, Expiry, FileAttributes, MAX_EXPIRY_DELAY,
+    Outcome, PathExpiry, Provenance, PublicationId, Rejection,
 };
+use elapsed_time::Counter;
+pub use elapsed_time::{ElapsedTime, Stopwatch, TimeReading};
 pub use format::FormatVersion;
 use generations::Generation;
-pub use generations::{Expiry, GenerationSummary, sanitize_description};
+pub use generations::{
+    GenerationArchives, GenerationSummary, PastVersion, ReadDepth, sanitize_description,
+};
 pub use limits::CommitLimits;
-use migration::FrozenState;
+use migration::{EarlierFormat, FrozenState};
 pub use path::{CatalogPath, Escaped, InvalidPath, MAX_PATH_LENGTH};
 use publication::Publication;
 pub use quota::Quota;
 use records::Records;
 pub use records::{
     ExtensionCommand,
+    confirmations::MAX_COMPARED_SIZE,
     edge_roster::{DEFAULT_EDGE_WEIGHT, EDGE_WEIGHT_RANGE, EdgeRoster, Invitation, RosterCommand},
     history_usage::HistoryUsage,
     read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups},
@@ -51,9 +61,11 @@ pub use records::{
     site_settings::{SettingsUpdate, UrlAction, UrlRule, UrlRules},
 };
 pub use resolve::{Listing, ListingChild, ListingEntry, Resolution, ResolvedFile};
+use versions::History;
+pub use versions::{HistoryExpiry, HistoryKey, Version, VersionRole};
 
 use site::Site;
-use sorted_map::SortedMap;
+
 use splitkey_store::BlobRef;
 pub use tree::{ExpiredPaths, Totals, Tree};
 
@@ -68,11 +80,15 @@ pub const MAX_DATE_LEAD: u64 = 3600;
 pub struct CatalogState {
     generation: u64,
     site: Arc<Site>,
-    generations: Arc<SortedMap<u64, Arc<Generation>>>,
+    archives: Archives,
+    /// Read it with [`Self::get_history`].
+    history: Arc<History>,
+    expiry_version: u64,
+    counter: Counter,
     publications: Arc<BTreeMap<PublicationId, Arc<Publication>>>,
     records: Records,
     /// Set until the log raises the format to 7. The other fields are then only a view of it.
-    frozen: Option<Arc<FrozenState>>,
+    earlier_format: Option<EarlierFormat>,
 }
 
 impl CatalogState {
@@ -145,10 +161,8 @@ impl CatalogState {
     }
 
     /// Iterates over the open publications, each with the time of its last renewal.
-    pub fn iter_publications(&self) -> impl Iterator<Item = (PublicationId, u64)> {
-        self.publications
-            .iter()
-            .map(|(id, publication)| (*id, publication.renewed_at))
+    pub fn iter_publications(&self) -> impl Iterator<Item = (PublicationId, ElapsedTime)> {
+        (self.publications.iter()).map(|(id, publication)| (*id, publication.idle_since))
     }
 
     /// Returns the blobs that an open publication adds, by batch.
@@ -217,11 +231,16 @@ impl CatalogState {
             Command::ExpireGenerations { oldest_retained } => {
                 self.expire_generations_before(oldest_retained)
             }
-            Command::ExpireListedGenerations(expiries) => self.expire_listed_generations(expiries),
+            Command::ExpireHistory(expiries) => self.expire_history(&expiries),
+            Command::AdvanceTime(reading) => self.counter.advance(reading),
+            Command::Timed(reading, command) => {
+                self.counter.advance(reading);
+                return self.apply(*command);
+            }
             Command::Revoke { edge } => {
                 Arc::make_mut(&mut self.records.revoked_edges).insert(edge);
             }
-            Command::RaiseFormat(_) => {}
+            Command::RaiseFormat(_) | Command::ExpireListedGenerations(_) => {}
             Command::RecordHistoryLoss { time } => self.record_history_loss(time),
             Command::Extension(command) => return self.apply_extension_command(command),
         }
@@ -233,6 +252,7 @@ impl CatalogState {
         let latest_lost_date =
             (time.min(MAX_CLOCK_TIME) + MAX_DATE_LEAD).max(self.get_latest_date());
         Arc::make_mut(&mut self.site).min_date = latest_lost_date + 1;
+        self.counter.discard_readings();
         // The drafts have dates below `min_date`.
         for (id, _) in Vec::from_iter(self.iter_publications()) {
             self.abort_publication(id);

@@ -35,6 +35,8 @@ pub(super) fn push_component(path: &mut Vec<u8>, name: &[u8]) {
 }
 
 impl CatalogPath {
+    pub const ROOT: Self = Self(Bytes::new());
+
     /// Drops empty and `.` components, so leading and trailing slashes are optional.
     pub fn parse(path: impl AsRef<[u8]>) -> Result<Self, InvalidPath> {
         Self::default().join(path.as_ref())
@@ -65,6 +67,11 @@ impl CatalogPath {
 
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    /// Returns the bytes that a record of this path counts for.
+    pub fn measure_memory(&self) -> usize {
+        size_of::<Self>() + self.0.len()
     }
 
     pub fn is_root(&self) -> bool {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Change, CommitRequest, Generation, GenerationSummary,
+    CatalogState, Change, CommitRequest, ElapsedTime, Generation, GenerationSummary, LastPublish,
     MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
     draft::Draft, records::confirmations::Confirmation,
 };
@@ -30,6 +30,8 @@ pub(super) struct Publication {
     pub opened_at: u64,
     /// Like `opened_at`.
     pub renewed_at: u64,
+    /// The time of the last renewal, from which its timeouts count.
+    pub idle_since: ElapsedTime,
     /// The durability epoch at `Begin`.
     pub opened_in_epoch: u64,
     /// Kept so that a snapshot can rebuild `draft`.
@@ -148,7 +150,7 @@ impl CatalogState {
         quota: Option<Quota>,
     ) -> Outcome {
         if let Ok(mut publication) = self.copy_publication(id) {
-            publication.renewed_at = time;
+            (publication.renewed_at, publication.idle_since) = (time, self.start_duration());
             return self.store_publication(id, publication);
         }
         if let Some(outcome) = self.find_committed_generation(id) {
@@ -165,10 +167,14 @@ impl CatalogState {
             return Err(self.describe_conflict(id));
         }
         self.make_room_for_publication(&provenance.author);
+        if self.generation == 0 && self.publications.is_empty() {
+            self.counter.align_unused(time);
+        }
         let opened_at = time.min(MAX_CLOCK_TIME);
         let mut publication = Publication {
             date: opened_at.max(self.get_latest_date() + 1),
             renewed_at: time,
+            idle_since: self.start_duration(),
             provenance,
             phase: Phase::Staging,
             quota,
@@ -184,18 +190,16 @@ impl CatalogState {
     }
 
     fn make_room_for_publication(&mut self, author: &str) {
-        let is_own =
-            |(id, _): &(PublicationId, u64)| self.publications[id].provenance.author == author;
-        let mut candidates = Vec::from_iter(self.iter_publications().filter(is_own));
-        if candidates.len() < MAX_PUBLICATION_COUNT_PER_AUTHOR {
-            if self.publications.len() < MAX_PUBLICATION_COUNT {
-                return;
-            }
-            candidates = self.iter_publications().collect();
+        let is_own = |publication: &Publication| publication.provenance.author == author;
+        let has_full_share =
+            self.iter_publications_of(author).count() >= MAX_PUBLICATION_COUNT_PER_AUTHOR;
+        if !has_full_share && self.publications.len() < MAX_PUBLICATION_COUNT {
+            return;
         }
-        if let Some((oldest, _)) = candidates
-            .into_iter()
-            .min_by_key(|(_, renewed_at)| *renewed_at)
+        let candidates =
+            (self.publications.iter()).filter(|(_, own)| !has_full_share || is_own(own));
+        if let Some((&oldest, _)) =
+            candidates.min_by_key(|(_, own)| (own.idle_since, own.renewed_at))
         {
             self.abort_publication(oldest);
         }
@@ -360,7 +364,24 @@ impl CatalogState {
             self.records.settings.first_commit_date =
                 Some(time.min(MAX_CLOCK_TIME).max(self.get_latest_date()));
         }
-        if !draft.differs_from(&self.site, prefix) {
+        let archive_changes = std::mem::take(&mut draft.archive_changes);
+        let published_archive = (archive_changes.named.as_ref().or(prefix))
+            .filter(|_| provenance.is_archive)
+            .cloned();
+        let archive_grant = limits.granted_prefix.clone().unwrap_or_default();
+        let changes_archives = self
+            .archives
+            .check_changes(&archive_changes, &archive_grant)?;
+        if !changes_archives && !draft.differs_from(&self.site, prefix) {
+            if let Some(prefix) = published_archive {
+                let (time, author) = (time.min(MAX_CLOCK_TIME), provenance.author.clone());
+                let publish = Arc::new(LastPublish {
+                    time,
+                    author,
+                    prefix,
+                });
+                self.archives.record_publish(&publish.prefix, &publish);
+            }
             let confirmation =
                 self.append_confirmation(id.nonce, Some(provenance.clone()), &publication.batches);
             self.close_publication(id, &provenance, Some(&confirmation));
@@ -387,45 +408,32 @@ impl CatalogState {
         } else {
             0
         };
-        draft.start_expiry_delays(time);
+        let committed_at = self.start_duration();
+        draft.start_expiry_delays(committed_at);
         self.update_lifted_blobs(draft.get_takedowns());
         self.add_history_usage(&provenance.author, draft.history_usage);
-        let previous_date = self.get_latest_date();
+        let (previous_date, previous_tree) = (self.get_latest_date(), self.site.tree.clone());
         self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, &limits));
         // `time` errs late, and `max_date` early.
         let earliest_time = time.min(limits.max_date.saturating_sub(MAX_DATE_LEAD));
         self.record_date_lead(previous_date, earliest_time);
-        let change_count = (publication.batches.iter()).map(|batch| batch.len() as u64);
-        self.append_generation(id, provenance, time, description, change_count.sum());
-        self.record_private_paths(&publication.batches);
-        Ok(self.generation)
-    }
-
-    /// Retains the current tree as the generation of publication `id`, and returns its number.
-    fn append_generation(
-        &mut self,
-        id: PublicationId,
-        provenance: Provenance,
-        time: u64,
-        description: String,
-        change_count: u64,
-    ) -> u64 {
         self.advance_generation(id.nonce);
-        let retained = Generation {
+        let generation = Generation {
             summary: GenerationSummary {
                 generation: self.generation,
                 published_at: time.min(MAX_CLOCK_TIME),
                 description,
-                change_count,
+                change_count: (publication.batches.iter().map(|batch| batch.len() as u64)).sum(),
                 totals: self.get_totals(),
             },
             nonce: id.nonce,
             provenance: Some(provenance),
-            tree: self.site.tree.clone(),
-            retained_prefix: CatalogPath::default(),
+            published_archive,
+            committed_at,
         };
-        Arc::make_mut(&mut self.generations).insert(self.generation, Arc::new(retained));
-        self.generation
+        self.append_generation(generation, &previous_tree, &archive_changes, &archive_grant);
+        self.record_private_paths(&publication.batches);
+        Ok(self.generation)
     }
 
     /// Only the latest abandoned publication of an archive keeps its reservations.

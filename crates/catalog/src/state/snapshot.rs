@@ -14,12 +14,14 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CatalogPath, CatalogState, Entry, FormatVersion, FrozenState, Generation, Tree,
+    CatalogPath, CatalogState, ElapsedTime, Entry, FormatVersion, FrozenState, Generation,
+    HistoryKey, Tree, Version, VersionRole,
     batches::{BatchReader, BatchWriter, describe_invalid_data, read_integer},
     history::{FormerContent, SymlinkTargets},
     site::Site,
     symlink_dates::SymlinkDates,
     tree::{Kind, Node},
+    versions::{History, VersionContent},
 };
 
 /// The path is the first `shared_length` bytes of the previous path, then `suffix`.
@@ -65,6 +67,29 @@ impl StoredNode {
     }
 }
 
+/// A retained content's tree follows it.
+#[derive(Serialize, Deserialize)]
+struct StoredVersion {
+    generation: u64,
+    committed_at: ElapsedTime,
+    role: VersionRole,
+    content: StoredContent,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredContent {
+    Retained,
+    Absent,
+    Expired,
+}
+
+/// Returns the tree from which the newest version of `archive` is stored as a difference.
+fn create_version_base(state: &CatalogState, archive: &HistoryKey) -> Tree {
+    let content =
+        (archive.as_ref()).map(|archive| state.archives.extract_content(&state.site.tree, archive));
+    (content.as_ref().and_then(VersionContent::as_tree).cloned()).unwrap_or_default()
+}
+
 impl<W: Write> BatchWriter<W> {
     pub(super) fn write_tree(&mut self, tree: &Tree, base: &Tree) -> io::Result<()> {
         let mut previous_path = Vec::new();
@@ -85,6 +110,39 @@ impl<W: Write> BatchWriter<W> {
         result.break_value().map_or(Ok(()), Err)?;
         self.write_value(&None::<Difference>)?;
         self.write_value(&tree.0.modified)
+    }
+
+    /// Writes each archive's versions newest first.
+    fn write_history(&mut self, state: &CatalogState) -> io::Result<()> {
+        self.write_items(
+            state
+                .history
+                .generations
+                .iter()
+                .map(|(_, retained)| retained),
+        )?;
+        for (archive, versions) in state.iter_histories() {
+            self.write_value(&Some(archive))?;
+            let mut successor = &create_version_base(state, archive);
+            for version in versions.iter().rev() {
+                self.write_value(&Some(StoredVersion {
+                    generation: version.generation,
+                    committed_at: version.committed_at,
+                    role: version.role,
+                    content: match version.content {
+                        VersionContent::Retained(_) => StoredContent::Retained,
+                        VersionContent::Absent => StoredContent::Absent,
+                        VersionContent::Expired => StoredContent::Expired,
+                    },
+                }))?;
+                if let Some(tree) = version.content.as_tree() {
+                    self.write_tree(tree, successor)?;
+                    successor = tree;
+                }
+            }
+            self.write_value(&None::<StoredVersion>)?;
+        }
+        self.write_value(&None::<HistoryKey>)
     }
 
     fn write_site(&mut self, site: &Site) -> io::Result<()> {
@@ -138,6 +196,38 @@ impl<R: Read> BatchReader<R> {
         Ok(tree)
     }
 
+    /// `state` has its site and its archives.
+    fn read_history(&mut self, state: &CatalogState) -> io::Result<History> {
+        let mut history = History::default();
+        while let Some(retained) = self.read_value::<Option<Arc<Generation>>>()? {
+            history
+                .generations
+                .insert(retained.summary.generation, retained);
+        }
+        while let Some(archive) = self.read_value()? {
+            let (mut successor, mut versions) = (create_version_base(state, &archive), Vec::new());
+            while let Some(stored) = self.read_value::<Option<StoredVersion>>()? {
+                let content = match stored.content {
+                    StoredContent::Retained => {
+                        successor = self.read_tree(&successor)?;
+                        VersionContent::Retained(successor.clone())
+                    }
+                    StoredContent::Absent => VersionContent::Absent,
+                    StoredContent::Expired => VersionContent::Expired,
+                };
+                versions.push(Version {
+                    generation: stored.generation,
+                    committed_at: stored.committed_at,
+                    role: stored.role,
+                    content,
+                });
+            }
+            versions.reverse();
+            history.versions.insert(archive, Arc::new(versions));
+        }
+        Ok(history)
+    }
+
     fn read_site(&mut self) -> io::Result<Site> {
         let mut site = Site {
             tree: self.read_tree(&Tree::default())?,
@@ -176,28 +266,19 @@ impl<R: Read> BatchReader<R> {
 impl CatalogState {
     /// Writes the snapshot in the state's own format.
     pub fn write_snapshot(&self, mut output: impl Write) -> io::Result<()> {
-        if let Some(frozen) = &self.frozen {
-            return frozen.write_snapshot(output);
+        if let Some(earlier) = &self.earlier_format {
+            return earlier.state.write_snapshot(output);
         }
         output.write_all(&FormatVersion::LATEST.0.to_le_bytes())?;
         let mut writer = BatchWriter::new(output);
         writer.write_value(&(self.generation, &self.records, &self.publications))?;
+        writer.write_value(&(&self.archives, self.expiry_version, &self.counter))?;
         writer.write_site(&self.site)?;
-        let mut previous = &self.site.tree;
-        for (_, retained) in Vec::from_iter(self.generations.iter()).into_iter().rev() {
-            writer.write_value(&Some((
-                retained,
-                &retained.provenance,
-                &retained.retained_prefix,
-            )))?;
-            writer.write_tree(&retained.tree, previous)?;
-            previous = &retained.tree;
-        }
-        writer.write_value(&None::<()>)?;
+        writer.write_history(self)?;
         let mut base_trees = Vec::from_iter(self.iter_base_trees());
         // Newest first, so that each commit's changes are written once.
         base_trees.sort_by_key(|(_, tree)| Reverse(tree.0.modified));
-        previous = &self.site.tree;
+        let mut previous = &self.site.tree;
         for (id, tree) in base_trees {
             writer.write_value(&Some(id))?;
             writer.write_tree(tree, previous)?;
@@ -223,29 +304,19 @@ impl CatalogState {
         }
         let mut reader = BatchReader::new(input);
         let (generation, records, publications) = reader.read_value()?;
+        let (archives, expiry_version, counter) = reader.read_value()?;
         let mut state = Self {
             generation,
             site: Arc::new(reader.read_site()?),
-            generations: Arc::default(),
+            archives,
+            history: Arc::default(),
+            expiry_version,
+            counter,
             publications,
             records,
-            frozen: None,
+            earlier_format: None,
         };
-        let mut previous = state.site.tree.clone();
-        reader.read_items(
-            |reader, (retained, provenance, retained_prefix): (Generation, _, _)| {
-                previous = reader.read_tree(&previous)?;
-                let retained = Generation {
-                    provenance,
-                    retained_prefix,
-                    tree: previous.clone(),
-                    ..retained
-                };
-                Arc::make_mut(&mut state.generations)
-                    .insert(retained.summary.generation, Arc::new(retained));
-                Ok(())
-            },
-        )?;
+        state.history = Arc::new(reader.read_history(&state)?);
         let (mut previous, mut base_trees) = (state.site.tree.clone(), BTreeMap::new());
         reader.read_items(|reader, id| {
             previous = reader.read_tree(&previous)?;

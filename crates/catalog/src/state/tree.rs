@@ -1,12 +1,12 @@
 //! Persistent directory tree. Generations share everything that did not change between them.
 
-use std::{collections::HashSet, num::NonZeroU32, ops::ControlFlow, sync::Arc};
+use std::{collections::HashSet, num::NonZeroU32, ops::ControlFlow, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Content, Entry, FileAttributes, MAX_EXPIRY_DELAY,
+    CatalogPath, Content, ElapsedTime, Entry, FileAttributes, PathExpiry,
     path::{push_component, split_path},
     sorted_map::SortedMap,
 };
@@ -41,7 +41,7 @@ pub(super) struct Directory {
     pub totals: Totals,
 }
 
-/// The expiry time is repeated in each variant, where it occupies the discriminant's padding.
+/// The encoded [`PathExpiry`] is repeated in each variant, where it occupies the discriminant's padding.
 #[derive(Clone)]
 pub(super) enum Kind {
     File(BlobRef, Option<NonZeroU32>),
@@ -64,21 +64,18 @@ pub(super) struct Node {
     pub sha256: [u8; 32],
 }
 
-pub(super) fn is_expiry_delay(expires_at: NonZeroU32) -> bool {
-    expires_at.get() <= MAX_EXPIRY_DELAY
-}
-
 impl Node {
     pub fn new(entry: Entry, created: u64) -> Self {
+        let expiry = entry.expiry.map(NonZeroU32::from);
         let kind = match entry.content {
-            Content::File(blob) => Kind::File(blob, entry.expires_at),
-            Content::Symlink(target) => Kind::Symlink(target, entry.expires_at),
+            Content::File(blob) => Kind::File(blob, expiry),
+            Content::Symlink(target) => Kind::Symlink(target, expiry),
             Content::Directory => {
                 let directory = Directory {
                     modified: created,
                     ..Directory::default()
                 };
-                Kind::Directory(Arc::new(directory), entry.expires_at)
+                Kind::Directory(Arc::new(directory), expiry)
             }
         };
         Self {
@@ -128,29 +125,29 @@ impl Node {
         };
         Entry {
             content,
-            expires_at: self.get_expiry(),
+            expiry: self.get_expiry(),
         }
     }
 
-    pub fn get_expiry(&self) -> Option<NonZeroU32> {
+    pub fn get_expiry(&self) -> Option<PathExpiry> {
         let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
             self.kind;
-        expiry
+        expiry.map(PathExpiry::from)
     }
 
     /// Tells whether this node or one below it has an expiry delay.
     fn has_expiry_delay(&self) -> bool {
-        self.get_expiry().is_some_and(is_expiry_delay)
+        matches!(self.get_expiry(), Some(PathExpiry::Delay(_)))
             || self.as_directory().is_some_and(|directory| {
                 directory.totals.expiring_count > 0
                     && (directory.children.iter()).any(|(_, child)| child.has_expiry_delay())
             })
     }
 
-    pub fn with_expiry(mut self, expires_at: Option<NonZeroU32>) -> Self {
+    pub fn with_expiry(mut self, new_expiry: Option<PathExpiry>) -> Self {
         let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
             &mut self.kind;
-        *expiry = expires_at;
+        *expiry = new_expiry.map(NonZeroU32::from);
         self
     }
 
@@ -277,20 +274,28 @@ impl Directory {
         );
     }
 
-    /// Adds `time` to each expiry delay, at every depth.
-    pub fn start_expiry_delays(&mut self, time: u32) {
+    /// Turns each expiry delay, at every depth, into a deadline counted from `time`.
+    pub fn start_expiry_delays(&mut self, time: ElapsedTime) {
         self.children.update_values(Node::has_expiry_delay, |node| {
             if let Kind::Directory(directory, _) = &mut node.kind {
                 Arc::make_mut(directory).start_expiry_delays(time);
             }
-            if let Some(delay) = node.get_expiry().filter(|value| is_expiry_delay(*value)) {
-                *node = node.clone().with_expiry(Some(delay.saturating_add(time)));
+            if let Some(PathExpiry::Delay(delay)) = node.get_expiry() {
+                let deadline = time + Duration::from_secs(delay.into());
+                *node = node
+                    .clone()
+                    .with_expiry(Some(PathExpiry::Deadline(deadline)));
             }
         });
     }
 
     /// Returns whether every child is due.
-    fn collect_expired(&self, path: &mut Vec<u8>, now: u64, expired: &mut ExpiredPaths) -> bool {
+    fn collect_expired(
+        &self,
+        path: &mut Vec<u8>,
+        now: ElapsedTime,
+        expired: &mut ExpiredPaths,
+    ) -> bool {
         let (parent_length, mut is_all_due) = (path.len(), true);
         for (name, node) in self.children.iter() {
             if node.get_totals().expiring_count == 0 {
@@ -298,16 +303,20 @@ impl Directory {
                 continue;
             }
             push_component(path, name);
-            let expiry = node.get_expiry().map_or(u64::MAX, |time| time.get().into());
+            // A delay in a committed tree is a Unix time before 2002, which catalog format 4 accepted.
+            let deadline = node
+                .get_expiry()
+                .map(|expiry| expiry.as_deadline().unwrap_or_default());
+            let is_due = deadline.is_some_and(|deadline| deadline <= now);
             let is_emptied = node
                 .as_directory()
                 .is_none_or(|child| child.collect_expired(path, now, expired));
-            if expiry > now {
-                expired.next_expiry = expired.next_expiry.min(expiry);
+            if !is_due {
+                expired.next_deadline = expired.next_deadline.into_iter().chain(deadline).min();
             } else if is_emptied {
                 expired.paths.push(CatalogPath::from_tree(path));
             }
-            is_all_due &= expiry <= now && is_emptied;
+            is_all_due &= is_due && is_emptied;
             path.truncate(parent_length);
         }
         is_all_due
@@ -317,8 +326,7 @@ impl Directory {
 pub struct ExpiredPaths {
     /// Children first. A directory is due only together with all that it holds.
     pub paths: Vec<CatalogPath>,
-    /// Unix time of the next expiry, or `u64::MAX`.
-    pub next_expiry: u64,
+    pub next_deadline: Option<ElapsedTime>,
 }
 
 /// One generation's paths as they were published, with no symlink followed. Cloning is O(1).
@@ -379,9 +387,12 @@ impl Tree {
         Arc::make_mut(&mut self.0).set_node(prefix.as_bytes(), node, parent_date);
     }
 
-    /// Takes the node at `prefix`, which is not the root, from `source`, and changes no date. A
+    /// Takes the node at `prefix` from `source`, and changes no date. A
     /// parent of `prefix` that is not a directory is replaced.
     pub(super) fn copy_subtree(&mut self, prefix: &CatalogPath, source: &Self) {
+        if prefix.is_root() {
+            return self.clone_from(source);
+        }
         let root = Arc::make_mut(&mut self.0);
         for parent in prefix.iter_ancestors() {
             if (root.get_node(parent.as_bytes())).is_some_and(|node| node.as_directory().is_none())
@@ -391,6 +402,10 @@ impl Tree {
         }
         let node = source.0.get_node(prefix.as_bytes()).cloned();
         root.set_node(prefix.as_bytes(), node, 0);
+    }
+
+    pub(super) fn is_directory(&self, path: &CatalogPath) -> bool {
+        self.get_directory(path).is_some()
     }
 
     fn get_directory(&self, path: &CatalogPath) -> Option<&Arc<Directory>> {
@@ -479,10 +494,10 @@ impl Tree {
         paths
     }
 
-    pub fn find_expired_paths(&self, now: u64) -> ExpiredPaths {
+    pub fn find_expired_paths(&self, now: ElapsedTime) -> ExpiredPaths {
         let mut expired = ExpiredPaths {
             paths: Vec::new(),
-            next_expiry: u64::MAX,
+            next_deadline: None,
         };
         if self.0.totals.expiring_count > 0 {
             self.0.collect_expired(&mut Vec::new(), now, &mut expired);

@@ -9,7 +9,7 @@ use std::{
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::Commit;
 use splitkey_catalog::{
-    Catalog, Command,
+    Command,
     state::{
         CatalogPath, CommitLimits, CommitRequest, MAX_DATE_LEAD, Rejection, sanitize_description,
     },
@@ -18,7 +18,7 @@ use splitkey_link::PeerIdentity;
 use tokio::{sync::Mutex, time::sleep};
 
 use super::{Replicator, Reply, RequestError};
-use crate::clock::{ClusterTime, read_time_bounds};
+use crate::clock::read_time_bounds;
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
@@ -52,10 +52,8 @@ pub(crate) async fn commit_publication(
 ) -> Reply<Commit> {
     let (id, catalog) = (commit.id, &replicator.0.catalog);
     let started_at = Instant::now();
-    let (state, time) = tokio::try_join!(
-        catalog.read_barrier(),
-        read_time_bounds(replicator, ClusterTime::is_commit_time_precise).map(Ok)
-    )?;
+    let (state, time) =
+        tokio::try_join!(catalog.read_barrier(), read_time_bounds(replicator).map(Ok))?;
     let clocks_read_at = Instant::now();
     if let Some(outcome) = state.get_outcome(id) {
         return Ok(outcome?);
@@ -78,9 +76,9 @@ pub(crate) async fn commit_publication(
         })
         .await?;
 
-    // The previous generation's retention counts from this time, so it must not be too early.
-    let get_commit_time = || time.steady.latest + started_at.elapsed().as_secs();
-    let get_max_date = || time.wall.earliest + clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD;
+    // In catalog format 6, durations count from this time, so it must not be too early.
+    let get_commit_time = || time.latest + started_at.elapsed().as_secs();
+    let get_max_date = || time.earliest + clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD;
     let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
     let granted_prefixes = peer
         .and_then(PeerIdentity::get_prefixes)
@@ -101,7 +99,7 @@ pub(crate) async fn commit_publication(
         },
     };
     if let Some(generation) =
-        propose_commit(catalog, peer, request.clone(), view.voters_version).await?
+        propose_commit(replicator, peer, request.clone(), view.voters_version).await?
     {
         return Ok(generation);
     }
@@ -115,7 +113,7 @@ pub(crate) async fn commit_publication(
         request.limits.max_date = get_max_date().max(next_date);
         request.time = get_commit_time();
         if let Some(generation) =
-            propose_commit(catalog, peer, request.clone(), view.voters_version).await?
+            propose_commit(replicator, peer, request.clone(), view.voters_version).await?
         {
             return Ok(generation);
         }
@@ -124,29 +122,16 @@ pub(crate) async fn commit_publication(
 
 /// Returns `None` if the catalog's latest date has reached the request's `max_date`.
 async fn propose_commit(
-    catalog: &Catalog,
+    replicator: &Replicator,
     peer: Option<&PeerIdentity>,
     request: CommitRequest,
     voters_version: u64,
 ) -> Result<Option<u64>, RequestError> {
-    let state = catalog.subscribe().borrow().clone();
-    let command = if state.has_third_format() {
-        Command::CommitWithLimits(request)
-    } else if state.get_latest_date() >= request.limits.max_date {
-        return Ok(None);
-    } else {
-        Command::Commit {
-            id: request.id,
-            batch_count: request.batch_count,
-            durability_epoch: request.durability_epoch,
-            time: request.time,
-            description: request.description,
-        }
-    };
-    let command = match peer {
-        Some(peer) => state.attach_author(peer, command),
+    let (catalog, command) = (&replicator.0.catalog, Command::CommitWithLimits(request));
+    let command = replicator.attach_time(match peer {
+        Some(peer) => catalog.attach_author(peer, command),
         None => command,
-    };
+    });
     match catalog.propose_for_voters(command, voters_version).await? {
         Err(Rejection::DateLimitReached) => Ok(None),
         // No verdict on the publication: the caller repeats the request.

@@ -145,6 +145,9 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::count_skipped_generations)
         .add_handler(queries::get_retained_prefixes)
         .add_handler(queries::get_archives)
+        .add_handler(queries::get_last_publishes)
+        .add_handler(queries::get_archive_summaries)
+        .add_handler(queries::get_generation_archives)
         .add_handler(queries::get_holds)
         .add_handler(queries::get_private_paths)
         .add_handler(queries::get_takedowns)
@@ -162,6 +165,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(publications::stage)
         .add_handler(publications::check_log_space)
         .add_handler(publications::get_commit_time)
+        .add_handler(publications::get_clock)
         .add_handler(publications::replicate)
         .add_handler(async move |context, Prefetch { id, timeout }| {
             let blobs = publications::read_reserved_blobs(&context, id).await?;

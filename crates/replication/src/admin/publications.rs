@@ -1,6 +1,6 @@
 //! Requests that take a publication from its beginning to its end.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
@@ -12,7 +12,7 @@ use splitkey_catalog::{
 use splitkey_store::BlobRef;
 
 use super::{Context, MAX_REQUEST_TIMEOUT, Reply, RequestError, commit_publication};
-use crate::clock::{ClusterTime, read_time_bounds};
+use crate::clock::read_time_bounds;
 
 /// On a full disk a proposal fails after this time, instead of after the catalog's commit timeout.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -104,12 +104,12 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
         (context.replicator.0.catalog.check_reserved_log_space(false)).await?;
     }
     context
-        .propose(Command::BeginScoped {
+        .propose(context.replicator.attach_time(Command::BeginScoped {
             id,
             time,
             provenance,
             quota: context.create_quota(),
-        })
+        }))
         .await
 }
 
@@ -170,8 +170,27 @@ pub(super) async fn check_log_space(context: Context, _: CheckLogSpace) -> Reply
 }
 
 pub(super) async fn get_commit_time(context: Context, _: GetCommitTime) -> Reply<GetCommitTime> {
-    let time = read_time_bounds(&context.replicator, ClusterTime::is_commit_time_precise).await;
-    Ok(time.map_err(RequestError::from_transient)?.steady.latest)
+    let time = read_time_bounds(&context.replicator).await;
+    Ok(time.map_err(RequestError::from_transient)?.latest)
+}
+
+pub(super) async fn get_clock(context: Context, _: GetClock) -> Reply<GetClock> {
+    context.read_state().await?;
+    let bounds =
+        (read_time_bounds(&context.replicator).await).map_err(RequestError::from_transient)?;
+    let Some(reading) = context.replicator.read_elapsed_time() else {
+        return Ok(CatalogClock::from_unix_time(bounds.latest));
+    };
+    let own_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    // This origin's clock is the more precise, unless the majority shows that it is wrong.
+    let seconds = match (bounds.earliest..=bounds.latest + 2).contains(&own_time.as_secs()) {
+        true => own_time.as_secs(),
+        false => bounds.latest,
+    };
+    Ok(CatalogClock {
+        elapsed: reading.time,
+        since_epoch: Duration::new(seconds, own_time.subsec_nanos()),
+    })
 }
 
 pub(super) async fn read_reserved_blobs(

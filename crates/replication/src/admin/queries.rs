@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
     FreshState,
-    state::{CatalogPath, FormatVersion, Tree},
+    state::{CatalogPath, FormatVersion, ReadDepth, Tree},
 };
 
 use super::{Context, Reply};
@@ -19,12 +19,12 @@ impl Context {
         &self,
         generation: u64,
         paths: &[CatalogPath],
+        depth: ReadDepth,
     ) -> Result<Tree, super::RequestError> {
         Ok(self
             .read_state()
             .await?
-            .get_tree_for_paths(generation, paths)?
-            .clone())
+            .get_tree_for_paths(generation, paths, depth)?)
     }
 }
 
@@ -36,14 +36,15 @@ pub(super) async fn get_capabilities(
     context: Context,
     _: GetCapabilities,
 ) -> Reply<GetCapabilities> {
-    let catalog = &context.replicator.0.catalog;
-    let upgrade = catalog.require_format(FormatVersion::SECOND).await;
-    // Without a quorum, the upgrade's failure says nothing about the format.
-    let has_second_format =
-        context.read_state().await?.get_format_version() >= FormatVersion::SECOND;
+    // Every publish begins with this request, and its commands assume that format.
+    (context
+        .replicator
+        .0
+        .catalog
+        .require_format(FormatVersion::SIXTH))
+    .await?;
     Ok(Capabilities {
-        upgrade_obstacle: (upgrade.err().filter(|_| !has_second_format))
-            .map(|error| error.to_string()),
+        upgrade_obstacle: None,
         time: get_unix_time(),
     })
 }
@@ -84,16 +85,39 @@ pub(super) async fn get_retained_prefixes(
     context: Context,
     _: GetRetainedPrefixes,
 ) -> Reply<GetRetainedPrefixes> {
-    let state = context.read_state().await?;
-    let prefixes = state.iter_generations().filter_map(|summary| {
-        let prefix = state.get_retained_prefix(summary.generation)?;
-        (!prefix.is_root()).then(|| (summary.generation, prefix.clone()))
-    });
-    Ok(prefixes.collect())
+    Ok(context.read_state().await?.list_partial_generations())
 }
 
 pub(super) async fn get_archives(context: Context, _: GetArchives) -> Reply<GetArchives> {
-    Ok(context.read_state().await?.list_archives())
+    let state = context.read_state().await?;
+    let archives = (state.iter_archives())
+        .filter(|(prefix, last_publish)| !prefix.is_root() || last_publish.is_some());
+    Ok(archives.map(|(prefix, _)| prefix.clone()).collect())
+}
+
+pub(super) async fn get_last_publishes(
+    context: Context,
+    _: GetLastPublishes,
+) -> Reply<GetLastPublishes> {
+    let state = context.read_state().await?;
+    let archives = state.iter_archives();
+    Ok(archives
+        .map(|(prefix, last_publish)| (prefix.clone(), last_publish.cloned()))
+        .collect())
+}
+
+pub(super) async fn get_archive_summaries(
+    context: Context,
+    _: GetArchiveSummaries,
+) -> Reply<GetArchiveSummaries> {
+    Ok(context.read_state().await?.summarize_archives())
+}
+
+pub(super) async fn get_generation_archives(
+    context: Context,
+    request: GetGenerationArchives,
+) -> Reply<GetGenerationArchives> {
+    Ok((context.read_state().await?).get_generation_archives(request.generation)?)
 }
 
 pub(super) async fn get_holds(context: Context, _: GetHolds) -> Reply<GetHolds> {
@@ -118,7 +142,7 @@ pub(super) async fn find_paths(context: Context, request: FindPaths) -> Reply<Fi
         blobs,
         after,
     } = request;
-    let tree = context.read_state().await?.get_tree(generation)?.clone();
+    let tree = context.read_state().await?.get_tree(generation)?;
     let page = (context.replicator)
         .run_blocking(move |_| tree.find_paths(&blobs.into_iter().collect(), &after, BATCH_LENGTH));
     Ok(page.await)
@@ -132,7 +156,9 @@ pub(super) async fn get_directory_hashes(
     context: Context,
     GetDirectoryHashes { generation, paths }: GetDirectoryHashes,
 ) -> Reply<GetDirectoryHashes> {
-    let tree = context.read_tree(generation, &paths).await?;
+    let tree = context
+        .read_tree(generation, &paths, ReadDepth::NestedArchives)
+        .await?;
     let get_hash = move |path| tree.iter_children(&path, b"").map(hash_directory);
     Ok((context.replicator)
         .run_blocking(|_| paths.into_iter().map(get_hash).collect())
@@ -141,7 +167,7 @@ pub(super) async fn get_directory_hashes(
 
 pub(super) async fn get_entries(context: Context, request: GetEntries) -> Reply<GetEntries> {
     let tree = context
-        .read_tree(request.generation, &request.paths)
+        .read_tree(request.generation, &request.paths, ReadDepth::OwnArchive)
         .await?;
     Ok(request
         .paths
@@ -155,7 +181,7 @@ pub(super) async fn get_attributes(
     request: GetAttributes,
 ) -> Reply<GetAttributes> {
     let tree = context
-        .read_tree(request.generation, &request.paths)
+        .read_tree(request.generation, &request.paths, ReadDepth::OwnArchive)
         .await?;
     Ok(request
         .paths
@@ -172,7 +198,11 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
         after,
     } = request;
     let prefixes = std::slice::from_ref(&prefix);
-    let tree = context.read_tree(generation, prefixes).await?;
+    let depth = match scope {
+        Scope::RetainedChangedSince(_) => ReadDepth::OwnArchive,
+        _ => ReadDepth::NestedArchives,
+    };
+    let tree = context.read_tree(generation, prefixes, depth).await?;
     let other_tree = match scope {
         Scope::Children => {
             let after = after.split_last().map_or(&[][..], |(_, name)| name);
@@ -183,8 +213,10 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
                 .collect());
         }
         Scope::Descendants => Tree::default(),
-        Scope::ChangedSince(other_generation) => {
-            context.read_tree(other_generation, prefixes).await?
+        Scope::ChangedSince(other_generation) | Scope::RetainedChangedSince(other_generation) => {
+            context
+                .read_tree(other_generation, prefixes, ReadDepth::NestedArchives)
+                .await?
         }
     };
     let page = context.replicator.run_blocking(move |_| {

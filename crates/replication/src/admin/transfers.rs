@@ -9,6 +9,7 @@ use axum::{Extension, body::Body, extract::State};
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use splitkey_admin_api::{pack, publishing::*};
+use splitkey_catalog::state::ReadDepth;
 use splitkey_link::{
     PeerIdentity,
     rpc::{self, Postcard},
@@ -43,7 +44,7 @@ pub(super) async fn find_absent(context: Context, request: FindAbsent) -> Reply<
 
 pub(super) async fn check_copies(context: Context, request: CheckCopies) -> Reply<CheckCopies> {
     let (state, paths) = (context.read_state().await?, request.paths);
-    let tree = (state.get_tree_for_paths(request.generation, &paths)?).clone();
+    let tree = state.get_tree_for_paths(request.generation, &paths, ReadDepth::NestedArchives)?;
     let list_blobs = context.replicator.run_blocking(move |_| {
         let children =
             (paths.iter()).flat_map(|path| tree.iter_children(path, b"").into_iter().flatten());

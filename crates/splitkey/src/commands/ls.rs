@@ -44,11 +44,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         _ => vec![(arguments.path, Some(entry))],
     };
+    let has_expiries =
+        (entries.iter().flat_map(|(_, entry)| entry)).any(|entry| entry.expiry.is_some());
+    let clock = match has_expiries {
+        true => Some(session.read_clock().await?),
+        false => None,
+    };
     let mut output = BufWriter::new(std::io::stdout().lock());
     for (path, entry) in entries
         .into_iter()
         .filter_map(|(path, entry)| Some((path, entry?)))
     {
+        let expires_at =
+            (entry.expiry.zip(clock)).map(|(expiry, clock)| clock.estimate_unix_time(expiry));
         if arguments.json {
             let mut object = match entry.content {
                 Content::File(blob) => {
@@ -60,7 +68,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 Content::Directory => serde_json::json!({"type": "directory"}),
             };
             object["path"] = path.to_string().into();
-            object["expires_at"] = entry.expires_at.map(u32::from).into();
+            object["expires_at"] = expires_at.into();
             writeln!(output, "{object}")?;
             continue;
         }
@@ -71,12 +79,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
             Content::Directory => write!(output, "{:>12}  {path}/", "directory")?,
         }
-        match entry.expires_at {
-            Some(time) => writeln!(
-                output,
-                "  (expires {})",
-                format_unix_time(time.get().into())
-            )?,
+        match expires_at {
+            Some(time) => writeln!(output, "  (expires {})", format_unix_time(time))?,
             None => writeln!(output)?,
         }
     }

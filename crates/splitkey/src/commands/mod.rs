@@ -1,5 +1,6 @@
 //! One module per subcommand, each with `Arguments` and `run`.
 
+mod archives;
 mod backup;
 mod block;
 mod bootstrap;
@@ -86,6 +87,8 @@ pub enum Command {
     Rollback(rollback::Arguments),
     /// Keep `publish` from changing a prefix, or release it
     Hold(hold::Arguments),
+    /// List, add or remove the archives, each of which has its own history
+    Archives(archives::Arguments),
     /// Print or replace the site's roots, redirects and headers
     Settings(settings::Arguments),
     /// Withdraw content at every path, in every generation and from the edges' disks
@@ -145,6 +148,7 @@ impl Command {
             Self::Publish(arguments) => publish::run(arguments).await,
             Self::Remove(arguments) => remove::run(arguments).await,
             Self::Hold(arguments) => hold::run(arguments).await,
+            Self::Archives(arguments) => archives::run(arguments).await,
             Self::Rollback(arguments) => rollback::run(arguments).await,
             Self::Settings(arguments) => settings::run(arguments).await,
             Self::Takedown(arguments) => takedown::run(arguments).await,

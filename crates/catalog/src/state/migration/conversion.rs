@@ -1,26 +1,50 @@
 //! Converts the frozen state to the live one. It runs after each command of an earlier format, so it
-//! must take no time that grows with the number of paths or generations.
+//! must take no time that grows with the number of paths.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::frozen::{self, FrozenState};
+use super::{
+    EarlierFormat,
+    frozen::{self, FrozenState},
+};
 use crate::state::{
-    CatalogState, Provenance, PublicationId, Tree,
+    CatalogState, ElapsedTime, Provenance, PublicationId, Tree,
+    archives::Archives,
     publication::{Phase, Publication},
     records::{Records, site_settings::Settings},
 };
 
 impl CatalogState {
     pub(in crate::state) fn from_frozen(frozen: Arc<FrozenState>) -> Self {
-        let publications = (frozen.coordination.publications.iter())
-            .map(|(id, publication)| (*id, Arc::new(frozen.convert_publication(publication))));
+        let archives = frozen.convert_archives();
+        Self::create_view(
+            EarlierFormat {
+                state: frozen,
+                history: Arc::default(),
+            },
+            archives,
+        )
+    }
+
+    pub(super) fn create_view(earlier: EarlierFormat, archives: Archives) -> Self {
+        let frozen = &earlier.state;
+        let counter = frozen.create_counter();
+        let publications = (frozen.coordination.publications.iter()).map(|(id, own)| {
+            (
+                *id,
+                Arc::new(frozen.convert_publication(own, counter.get_time())),
+            )
+        });
         Self {
             generation: frozen.generation,
             site: frozen.site.clone(),
-            generations: frozen.generations.clone(),
+            archives,
+            history: Arc::default(),
+            expiry_version: frozen.get_expiry_version(),
             publications: Arc::new(publications.collect()),
+            counter,
             records: frozen.convert_records(),
-            frozen: Some(frozen),
+            earlier_format: Some(earlier),
         }
     }
 }
@@ -54,15 +78,17 @@ impl FrozenState {
             immutability_confirmations: sixth.immutability_confirmations,
             withdrawals: fifth.withdrawals,
             history_usage: fifth.history_usage,
-            expiry_count: third.expiry_count,
-            archives: fourth.archives,
-            further_retained_prefixes: sixth.further_retained_prefixes,
+
             ..Records::default()
         }
     }
 
     /// The result has no draft until [`CatalogState::rebuild_drafts`].
-    fn convert_publication(&self, publication: &frozen::Publication) -> Publication {
+    fn convert_publication(
+        &self,
+        publication: &frozen::Publication,
+        now: ElapsedTime,
+    ) -> Publication {
         let details = publication.details.as_ref();
         Publication {
             provenance: details
@@ -76,6 +102,7 @@ impl FrozenState {
             date: publication.date,
             opened_at: details.map_or(publication.date, |details| details.opened_at),
             renewed_at: publication.renewed_at,
+            idle_since: now,
             opened_in_epoch: (details.and_then(|details| details.opened_in_epoch))
                 .unwrap_or(self.get_durability_epoch()),
             batches: publication.batches.clone(),
@@ -83,6 +110,11 @@ impl FrozenState {
             draft: None,
             staged_path_count: publication.staged_path_count,
         }
+    }
+
+    pub(super) fn get_expiry_version(&self) -> u64 {
+        let oldest = self.generations.iter().next();
+        oldest.map_or(0, |(generation, _)| *generation) + self.extensions_v3.expiry_count
     }
 
     pub(super) fn clone_base_trees(&self) -> BTreeMap<PublicationId, Tree> {

@@ -7,13 +7,25 @@
 mod command_formats;
 mod conversion;
 mod frozen;
+mod history;
 
-use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::ControlFlow,
+    sync::{Arc, OnceLock},
+};
 
 pub(super) use frozen::FrozenState;
 use splitkey_store::BlobRef;
 
-use super::{CatalogState, Command, FormatVersion, Outcome};
+use super::{CatalogState, Command, Expiry, FormatVersion, History, HistoryExpiry, Outcome};
+
+#[derive(Clone)]
+pub(super) struct EarlierFormat {
+    pub state: Arc<FrozenState>,
+    /// Converted at its first use, so that the replay of a log converts none.
+    history: Arc<OnceLock<History>>,
+}
 
 /// The state before the first entry of a log.
 impl Default for CatalogState {
@@ -31,7 +43,9 @@ impl CatalogState {
     }
 
     pub fn get_format_version(&self) -> FormatVersion {
-        (self.frozen.as_ref()).map_or(FormatVersion::LATEST, |frozen| frozen.format_version)
+        (self.earlier_format.as_ref()).map_or(FormatVersion::LATEST, |earlier| {
+            earlier.state.format_version
+        })
     }
 
     /// Applies `command` in the frozen state machine, or returns it for the live one.
@@ -39,28 +53,61 @@ impl CatalogState {
         &mut self,
         command: Command,
     ) -> ControlFlow<Outcome, Command> {
-        if self.frozen.is_some() && command.get_format_version() >= FormatVersion::SEVENTH {
+        if self.earlier_format.is_some() && command.get_format_version() >= FormatVersion::SEVENTH {
             self.raise_to_seventh_format();
         }
-        let Some(mut frozen) = self.frozen.take() else {
+        let Some(mut earlier) = self.earlier_format.take() else {
             return ControlFlow::Continue(command);
         };
         // While the view shares the frozen state's parts, each change would copy them.
-        *self = Self::default();
-        let outcome = Arc::make_mut(&mut frozen).apply(command);
-        *self = Self::from_frozen(frozen);
+        let view = std::mem::take(self);
+        let (mut archives, previous_version) = (
+            view.archives.clone(),
+            (view.generation, view.expiry_version),
+        );
+        drop(view);
+        let frozen = Arc::make_mut(&mut earlier.state);
+        let outcome = frozen.apply(command);
+        if (frozen.generation, frozen.get_expiry_version()) != previous_version {
+            (archives, earlier.history) = (frozen.convert_archives(), Arc::default());
+        }
+        *self = Self::create_view(earlier, archives);
         ControlFlow::Break(outcome)
     }
 
     pub(super) fn raise_to_seventh_format(&mut self) {
-        if let Some(mut frozen) = self.frozen.take() {
+        if let Some(EarlierFormat { mut state, .. }) = self.earlier_format.take() {
             // The conversion needs what the raises to the earlier formats record. They reject nothing
             // that the conversion does not make conflict.
-            let _ = Arc::make_mut(&mut frozen).apply(Command::RaiseFormat(FormatVersion::SIXTH));
-            *self = Self::from_frozen(frozen.clone());
-            self.frozen = None;
-            self.rebuild_drafts(frozen.clone_base_trees());
+            let _ = Arc::make_mut(&mut state).apply(Command::RaiseFormat(FormatVersion::SIXTH));
+            *self = Self::from_frozen(state.clone());
+            (self.history, self.earlier_format) = (Arc::new(state.convert_history()), None);
+            self.rebuild_drafts(state.clone_base_trees());
         }
+    }
+
+    pub(super) fn get_history(&self) -> &History {
+        match &self.earlier_format {
+            Some(earlier) => earlier
+                .history
+                .get_or_init(|| earlier.state.convert_history()),
+            None => &self.history,
+        }
+    }
+
+    /// Returns the command for `expiries` that needs no later format, or `None` if it would have no
+    /// effect. Before format 7, a generation keeps the whole site until no archive needs it.
+    pub fn create_expiry_command(&self, expiries: Vec<HistoryExpiry>) -> Option<Command> {
+        if expiries.is_empty() || self.earlier_format.is_none() {
+            return (!expiries.is_empty()).then_some(Command::ExpireHistory(expiries));
+        }
+        let current = self.resolve_generation(self.generation);
+        let expired = self
+            .get_history()
+            .clone()
+            .expire_versions(&expiries, current);
+        let expiries = Vec::from_iter(expired.into_iter().map(|number| (number, Expiry::Whole)));
+        (!expiries.is_empty()).then_some(Command::ExpireListedGenerations(expiries))
     }
 
     /// Like [`Self::apply`], for the log entry at `(term, index)`.
@@ -73,9 +120,10 @@ impl CatalogState {
         {
             Arc::make_mut(&mut self.records.last_requests)
                 .retain(|_, id| (id.term, id.index) <= position);
-            if let Some(frozen) = &mut self.frozen {
-                Arc::make_mut(frozen).extensions_v3.last_requests =
-                    self.records.last_requests.clone();
+            if let Some(earlier) = &mut self.earlier_format {
+                Arc::make_mut(&mut earlier.state)
+                    .extensions_v3
+                    .last_requests = self.records.last_requests.clone();
             }
         }
         outcome

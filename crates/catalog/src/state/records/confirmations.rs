@@ -16,13 +16,17 @@ use crate::state::{CatalogPath, CatalogState, Change, Provenance, draft::Draft};
 const MAX_CONFIRMATION_COUNT: usize = 16_384;
 /// Bytes of one confirmation's uncompared paths. Further ones count as compared.
 const MAX_UNCOMPARED_SIZE: usize = 4096;
+/// Bytes of one confirmation's compared paths. With more, its whole prefix counts as compared.
+pub const MAX_COMPARED_SIZE: usize = 4096;
+/// Only this many of the newest confirmations keep their compared paths.
+const MAX_COMPARED_CONFIRMATION_COUNT: usize = 1024;
 /// Paths of confirmations that one commit examines. Past this, it conflicts.
 const MAX_EXAMINED_PATH_COUNT: usize = 4096;
 
 /// Oldest first.
 pub type Confirmations = Arc<VecDeque<Arc<Confirmation>>>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Confirmation {
     pub number: u64,
     pub nonce: u128,
@@ -30,6 +34,8 @@ pub struct Confirmation {
     pub confirmed_generation: u64,
     /// See [`Change::MarkUncompared`].
     pub uncompared_paths: Box<[CatalogPath]>,
+    /// See [`Change::MarkCompared`]. Without any, the whole prefix is compared.
+    pub compared_paths: Box<[CatalogPath]>,
 }
 
 impl Confirmation {
@@ -44,6 +50,7 @@ impl Confirmation {
         self.get_prefix().zip(other).is_some_and(|(own, other)| {
             own.overlaps(other)
                 && (!own.contains(other)
+                    || !self.compared_paths.is_empty()
                     || self
                         .uncompared_paths
                         .iter()
@@ -70,17 +77,26 @@ impl CatalogState {
                     .contains(&later.number);
                 Some((
                     later.get_prefix()?,
+                    &later.compared_paths,
                     &later.uncompared_paths,
                     has_immutability,
                 ))
             })
             .filter(|scope| examined.insert(*scope))
-            .any(|(prefix, uncompared_paths, has_immutability)| {
-                path_count += 1 + uncompared_paths.len();
-                path_count > MAX_EXAMINED_PATH_COUNT
-                    || (has_immutability && draft.changes_immutability_within(prefix))
-                    || draft.has_changes_within(prefix, uncompared_paths)
-            })
+            .any(
+                |(prefix, compared_paths, uncompared_paths, has_immutability)| {
+                    let compared_paths = match &compared_paths[..] {
+                        [] => std::slice::from_ref(prefix),
+                        paths => paths,
+                    };
+                    path_count += compared_paths.len() + uncompared_paths.len();
+                    path_count > MAX_EXAMINED_PATH_COUNT
+                        || (has_immutability && draft.changes_immutability_within(prefix))
+                        || compared_paths
+                            .iter()
+                            .any(|path| draft.has_changes_within(path, uncompared_paths))
+                },
+            )
     }
 
     pub(in crate::state) fn append_confirmation(
@@ -91,22 +107,36 @@ impl CatalogState {
     ) -> Arc<Confirmation> {
         let confirmed_generation = self.resolve_generation(self.generation);
         self.advance_generation(nonce);
+        let changes = batches.iter().flat_map(|batch| batch.iter());
         let mut size = 0;
-        let uncompared_paths = (batches.iter().flat_map(|batch| batch.iter()))
+        let uncompared_paths = (changes.clone())
             .filter_map(|change| match change {
                 Change::MarkUncompared(path) => Some(path.clone()),
                 _ => None,
             })
             .take_while(|path| {
-                size += size_of_val(path) + path.as_bytes().len();
+                size += path.measure_memory();
                 size <= MAX_UNCOMPARED_SIZE
             });
+        let mut compared_paths = Vec::from_iter(changes.filter_map(|change| match change {
+            Change::MarkCompared(path) => Some(path.clone()),
+            _ => None,
+        }));
+        if compared_paths
+            .iter()
+            .map(CatalogPath::measure_memory)
+            .sum::<usize>()
+            > MAX_COMPARED_SIZE
+        {
+            compared_paths.clear();
+        }
         let confirmation = Arc::new(Confirmation {
             number: self.generation,
             nonce,
             provenance,
             confirmed_generation,
             uncompared_paths: uncompared_paths.collect(),
+            compared_paths: compared_paths.into(),
         });
         let confirmations = Arc::make_mut(&mut self.records.confirmations);
         confirmations.push_back(confirmation.clone());
@@ -115,6 +145,7 @@ impl CatalogState {
         {
             self.discard_drafts_before(&oldest);
         }
+        self.discard_old_compared_paths();
         let is_uncompared = |change: &Change| matches!(change, Change::SetImmutable(prefix, _) if confirmation.uncompared_paths.iter().any(|path| path.overlaps(prefix)));
         if batches
             .iter()
@@ -127,6 +158,20 @@ impl CatalogState {
                 Arc::new(numbers.chain([confirmation.number]).collect());
         }
         confirmation
+    }
+
+    fn discard_old_compared_paths(&mut self) {
+        let confirmations = Arc::make_mut(&mut self.records.confirmations);
+        if let Some(old) = confirmations
+            .iter_mut()
+            .rev()
+            .nth(MAX_COMPARED_CONFIRMATION_COUNT)
+            && !old.compared_paths.is_empty()
+        {
+            let original = old.clone();
+            Arc::make_mut(old).compared_paths = Box::default();
+            self.discard_drafts_before(&original);
+        }
     }
 
     pub(in crate::state) fn iter_confirmations_after(
@@ -157,7 +202,11 @@ impl CatalogState {
         let confirmations = self.records.confirmations.iter().cloned();
         let (retained, expired): (VecDeque<_>, _) = confirmations.partition(|confirmation| {
             confirmation.number > expired_generation
-                || (self.generations.get(&confirmation.confirmed_generation)).is_some()
+                || (self
+                    .get_history()
+                    .generations
+                    .get(&confirmation.confirmed_generation))
+                .is_some()
         });
         self.records.confirmations = Arc::new(retained);
         for confirmation in expired {

@@ -61,8 +61,12 @@ impl CatalogState {
     }
 
     fn find_nonce(&self, number: u64) -> Option<u128> {
-        (self.generations.get(&number).map(|own| own.nonce))
-            .or_else(|| Some(self.get_confirmation(number)?.nonce))
+        (self
+            .get_history()
+            .generations
+            .get(&number)
+            .map(|own| own.nonce))
+        .or_else(|| Some(self.get_confirmation(number)?.nonce))
     }
 
     /// Tells whether this state retains the last commit of `earlier`, which proves its descent.

@@ -32,8 +32,8 @@ use splitkey_link::{ClusterIdentity, Placement};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, CatalogState, Command, HistoryUsage, OrderedCommand, Outcome, ReadGroupCommand,
-    ReadGroups, SettingsUpdate,
+    CatalogState, Command, HistoryUsage, OrderedCommand, Outcome, ReadGroupCommand, ReadGroups,
+    SettingsUpdate,
 };
 
 /// Each field must be cheap to clone.
@@ -69,12 +69,6 @@ pub(super) struct Records {
     pub withdrawals: private_paths::Withdrawals,
     /// By author.
     pub history_usage: Arc<BTreeMap<String, HistoryUsage>>,
-    /// The number of `ExpireListedGenerations` commands.
-    pub expiry_count: u64,
-    /// The archives that had generations after the last expiry, which may have taken their publishes.
-    pub archives: Arc<BTreeSet<CatalogPath>>,
-    /// By generation, the prefixes for which it is retained besides its `retained_prefix`.
-    pub further_retained_prefixes: Arc<BTreeMap<u64, Vec<CatalogPath>>>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.

@@ -30,16 +30,13 @@ impl CatalogState {
         }
     }
 
-    /// Discards the withdrawals that no retained generation precedes.
+    /// Discards the withdrawals whose paths no earlier version has.
     pub(in crate::state) fn expire_private_paths(&mut self) {
         let mut withdrawals = std::mem::take(&mut self.records.withdrawals);
         Arc::make_mut(&mut withdrawals).retain(|number, (prefix, _)| {
-            (self
-                .generations
-                .iter()
-                .take_while(|(generation, _)| generation < number))
-            .flat_map(|(generation, _)| self.iter_retained_prefixes(*generation))
-            .any(|retained_prefix| retained_prefix.overlaps(prefix))
+            (self.iter_past_versions(0)).any(|version| {
+                version.generation < *number && version.tree.get_entry(prefix).is_some()
+            })
         });
         self.records.withdrawals = withdrawals;
     }

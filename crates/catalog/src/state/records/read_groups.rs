@@ -54,6 +54,7 @@ impl Command {
         match self {
             Self::Commit { .. } | Self::CommitWithLimits(_) => true,
             Self::Extension(command) => command.changes_responses(),
+            Self::Timed(_, command) => command.needs_prepare(),
             // A revocation is acknowledged after its commit, and a recovery has stopped all groups.
             Self::Revoke { .. } | Self::RecordHistoryLoss { .. } => false,
             Self::Begin { .. }
@@ -63,6 +64,8 @@ impl Command {
             | Self::Abort { .. }
             | Self::ExpireGenerations { .. }
             | Self::ExpireListedGenerations(_)
+            | Self::ExpireHistory(_)
+            | Self::AdvanceTime(_)
             | Self::RaiseFormat(_) => false,
         }
     }

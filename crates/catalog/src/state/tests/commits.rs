@@ -9,11 +9,7 @@ fn confirmation_takes_a_number_and_makes_no_generation() {
     let base = state.publish_below("a", "a/x=1");
     let id = state.stage_below("a", "a/x=1");
     assert_eq!(state.apply(state.build_commit(id)), Ok(base + 1));
-    (state.apply(Command::ExpireListedGenerations(vec![(
-        base,
-        Expiry::Whole,
-    )])))
-    .unwrap();
+    (state.apply(create_expiry("a", base))).unwrap();
 
     let mut state = state.reload_snapshot();
     assert_eq!(state.apply(state.build_commit(id)), Ok(base + 1));
@@ -28,11 +24,7 @@ fn confirmation_takes_a_number_and_makes_no_generation() {
     assert_eq!(entry, Some(Content::File(hash_content("1")).into()));
 
     // The expiry of the confirmed generation hides nothing that happened after it.
-    (state.apply(Command::ExpireListedGenerations(vec![(
-        base,
-        Expiry::Whole,
-    )])))
-    .unwrap();
+    (state.apply(create_expiry("a", base))).unwrap();
     assert!(state.get_tree(base + 1).is_err());
     assert!(state.begin_scoped(base, Some("b"), NOW).is_ok());
 }
@@ -46,12 +38,9 @@ fn staged_expiry_delay_counts_from_the_commit() {
         state.apply(state.build_commit(id)).unwrap();
         let expiries = ["a", "a/b", "a/b/x", "a/y", "c/z"].map(|path| {
             let entry = state.get_current_tree().get_entry(&parse_path(path));
-            entry
-                .unwrap()
-                .expires_at
-                .map_or(0, |time| u64::from(time.get()))
+            (entry.unwrap().expiry).map_or(0, |expiry| NonZeroU32::from(expiry).get().into())
         });
-        assert_eq!(expiries, [0, NOW + 7, NOW + 5, 1_900_000_000, 0]);
+        assert_eq!(expiries, [0, NOW + 8, NOW + 6, 1_900_000_000, 0]);
     }
 }
 
@@ -149,10 +138,10 @@ fn private_path_is_recorded_while_an_earlier_generation_is_retained_for_it() {
     let withdrawing = state.apply(state.build_commit(id)).unwrap();
     assert_eq!(state.iter_private_paths(withdrawing).count(), 0);
     for (expiry, expected) in [
-        (Expiry::Outside(parse_path("a")), Some(&path)),
-        (Expiry::Whole, None),
+        (create_expiry("b", earlier), Some(&path)),
+        (create_expiry("", earlier), None),
     ] {
-        (state.apply(Command::ExpireListedGenerations(vec![(earlier, expiry)]))).unwrap();
+        (state.apply(expiry)).unwrap();
         assert_eq!(
             state.reload_snapshot().iter_private_paths(earlier).next(),
             expected

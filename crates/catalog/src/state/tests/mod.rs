@@ -8,8 +8,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
 
+mod archives;
 mod commits;
 mod dates;
+mod elapsed_time;
 mod generations;
 mod limits;
 mod lineage;
@@ -31,18 +33,10 @@ fn hash_content(content: &str) -> BlobRef {
 /// after an entry sets its expiry, and `~TIME` after a file's content its modification time.
 fn parse_changes(changes: &str) -> Arc<[Change]> {
     let parse_change = |text: &str| {
-        let (text, expires_at) = text.split_once('@').map_or((text, None), |(text, time)| {
-            (text, time.parse::<NonZeroU32>().ok())
+        let (text, expiry) = text.split_once('@').map_or((text, None), |(text, time)| {
+            (text, time.parse::<NonZeroU32>().ok().map(PathExpiry::from))
         });
-        let put = |path, content| {
-            Change::Put(
-                parse_path(path),
-                Entry {
-                    content,
-                    expires_at,
-                },
-            )
-        };
+        let put = |path, content| Change::Put(parse_path(path), Entry { content, expiry });
         if let Some((path, target)) = text.split_once("->") {
             put(path, Content::Symlink(target.as_bytes().into()))
         } else if let Some((path, content)) = text.split_once('=') {
@@ -170,6 +164,13 @@ impl CatalogState {
         self.write_snapshot(&mut snapshot).unwrap();
         snapshot
     }
+}
+
+fn create_expiry(archive: &str, last_generation: u64) -> Command {
+    Command::ExpireHistory(vec![HistoryExpiry {
+        archive: Some(parse_path(archive)),
+        last_generation,
+    }])
 }
 
 fn create_state_in(format: FormatVersion) -> CatalogState {
@@ -374,10 +375,15 @@ fn invalid_paths_are_refused() {
 #[test]
 fn directory_expires_only_with_all_of_its_content() {
     let state = build_state(&["a/@10 a/x=1@10 b/@10 b/x=1@20 c/@10 c/x=1"]);
-    let expired = state.get_current_tree().find_expired_paths(NOW + 15);
+    let expired = state
+        .get_current_tree()
+        .find_expired_paths(ElapsedTime::from_seconds(NOW + 15));
     assert_eq!(
-        (expired.paths, expired.next_expiry),
-        (["a/x", "a"].map(parse_path).to_vec(), NOW + 20)
+        (expired.paths, expired.next_deadline),
+        (
+            ["a/x", "a"].map(parse_path).to_vec(),
+            Some(ElapsedTime::from_seconds(NOW + 21))
+        )
     );
 }
 

@@ -16,8 +16,8 @@ fn generate_path(random: &mut Random, prefix: &CatalogPath) -> CatalogPath {
 
 fn generate_change(random: &mut Random, state: &CatalogState, id: PublicationId) -> Change {
     let blob = hash_content(["0", "1", "2"].choose(random).unwrap());
-    let provenance = match &state.frozen {
-        Some(frozen) => frozen.get_publication_provenance(id),
+    let provenance = match &state.earlier_format {
+        Some(earlier) => earlier.state.get_publication_provenance(id),
         None => state.get_publication_provenance(id),
     };
     let path = match provenance.map(|own| &own.prefix) {
@@ -28,6 +28,13 @@ fn generate_change(random: &mut Random, state: &CatalogState, id: PublicationId)
             return Change::Put(path, Content::File(blob).into());
         }
     };
+    if state.get_format_version() == FormatVersion::SEVENTH && random.random_bool(0.15) {
+        return match random.random_range(0..4) {
+            0 => Change::MarkCompared(path),
+            1 => Change::NameArchive(path),
+            _ => Change::SetArchive(path, random.random()),
+        };
+    }
     // A third of the publications become confirmations.
     if state.get_format_version() >= FormatVersion::FIFTH && id.nonce.is_multiple_of(3) {
         return match random.random_bool(0.9) {
@@ -52,19 +59,13 @@ fn generate_change(random: &mut Random, state: &CatalogState, id: PublicationId)
         }
         _ => Content::File(blob),
     };
-    let expires_at = NonZeroU32::new(*[0, 0, 0, 60, NOW as u32].choose(random).unwrap());
+    let expiry =
+        NonZeroU32::new(*[0, 0, 0, 60, NOW as u32].choose(random).unwrap()).map(PathExpiry::from);
     let attributes = FileAttributes {
         modified: *[None, Some(0), Some(NOW - 9)].choose(random).unwrap(),
         sha256: random.random_bool(0.5).then_some(blob.hash.0),
     };
-    Change::PutFile(
-        path,
-        Entry {
-            content,
-            expires_at,
-        },
-        attributes,
-    )
+    Change::PutFile(path, Entry { content, expiry }, attributes)
 }
 
 fn generate_begin(random: &mut Random, state: &CatalogState, time: u64) -> Command {
@@ -132,7 +133,7 @@ fn generate_extension_command(random: &mut Random, state: &CatalogState, time: u
     })
 }
 
-fn generate_command(
+pub(super) fn generate_command(
     random: &mut Random,
     state: &CatalogState,
     max_format: FormatVersion,

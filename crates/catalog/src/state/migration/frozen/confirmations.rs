@@ -1,6 +1,9 @@
 //! Commits that change nothing, from catalog format 5.
 
+use serde::{Deserializer, Serializer};
+
 use super::*;
+use crate::state::records::confirmations::Confirmations;
 
 /// An older confirmation counts as an expired generation.
 const MAX_CONFIRMATION_COUNT: usize = 16_384;
@@ -10,6 +13,41 @@ const MAX_UNCOMPARED_SIZE: usize = 4096;
 
 /// Paths of confirmations that one commit examines. Past this, it conflicts.
 const MAX_EXAMINED_PATH_COUNT: usize = 4096;
+
+/// Writes the fields that these formats have.
+pub fn serialize<S: Serializer>(
+    confirmations: &Confirmations,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(confirmations.iter().map(|own| {
+        (
+            own.number,
+            own.nonce,
+            &own.provenance,
+            own.confirmed_generation,
+            &own.uncompared_paths,
+        )
+    }))
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Confirmations, D::Error> {
+    let convert = |(number, nonce, provenance, confirmed_generation, uncompared_paths)| {
+        Arc::new(Confirmation {
+            number,
+            nonce,
+            provenance,
+            confirmed_generation,
+            uncompared_paths,
+            compared_paths: Box::default(),
+        })
+    };
+    Ok(Arc::new(
+        Vec::deserialize(deserializer)?
+            .into_iter()
+            .map(convert)
+            .collect(),
+    ))
+}
 
 impl FrozenState {
     /// Tells whether `draft` may change a path that a confirmation after `base_generation` has compared.
@@ -66,6 +104,7 @@ impl FrozenState {
             provenance,
             confirmed_generation,
             uncompared_paths: uncompared_paths.collect(),
+            compared_paths: Box::default(),
         });
         let confirmations = Arc::make_mut(&mut self.extensions_v5.confirmations);
         confirmations.push_back(confirmation.clone());

@@ -2,12 +2,13 @@
 
 use super::*;
 use crate::state::{
+    ElapsedTime, PathExpiry,
     former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
     path::split_path,
     prefix_set::PrefixSet,
     symlink_dates::TrackingLimits,
-    tree::{Kind, Node, UNIX_EPOCH_DATE, is_expiry_delay},
+    tree::{Kind, Node, UNIX_EPOCH_DATE},
 };
 
 /// Each this many bytes of a change's path and target count as one more staged path.
@@ -196,7 +197,7 @@ impl Draft {
             Change::SetTakenDown(blob, is_taken_down) => {
                 self.takedowns.insert(*blob, *is_taken_down);
             }
-            #[allow(unreachable_patterns, reason = "later changes need no arm here")]
+
             _ => return Err(describe_later_command()),
         }
         Ok(None)
@@ -228,7 +229,7 @@ impl Draft {
     /// Turns the staged expiry delays into times, for a commit at Unix time `time`.
     pub fn start_expiry_delays(&mut self, time: u64) {
         if self.has_expiry_delays {
-            let time = u32::try_from(time).unwrap_or(u32::MAX);
+            let time = ElapsedTime::from_seconds(time);
             Arc::make_mut(&mut self.site.tree.0).start_expiry_delays(time);
         }
     }
@@ -266,7 +267,7 @@ impl Draft {
 
     /// Charges a path's removal when it gets an expiry time, because the leader makes that removal.
     fn charge_expiry(&mut self, path: &CatalogPath, entry: &Entry, had_expiry: bool) {
-        let sign = i64::from(entry.expires_at.is_some()) - i64::from(had_expiry);
+        let sign = i64::from(entry.expiry.is_some()) - i64::from(had_expiry);
         if let Content::Symlink(target) = &entry.content {
             self.history_usage.symlink_size +=
                 sign * HistoryUsage::measure_symlink(path.as_bytes(), target);
@@ -281,7 +282,7 @@ impl Draft {
         entry: &Entry,
         attributes: &FileAttributes,
     ) -> Result<Option<BlobRef>, Rejection> {
-        self.has_expiry_delays |= entry.expires_at.is_some_and(is_expiry_delay);
+        self.has_expiry_delays |= matches!(entry.expiry, Some(PathExpiry::Delay(_)));
         let old = self.site.tree.0.get_node(path.as_bytes()).cloned();
         if let Some(old) = &old
             && old.to_entry().content == entry.content
@@ -289,7 +290,7 @@ impl Draft {
             self.charge_expiry(path, entry, old.get_expiry().is_some());
             if old.to_entry() != *entry {
                 // Clients cannot see an expiry time, so no date changes.
-                self.set_node(path, Some(old.clone().with_expiry(entry.expires_at)), 0)?;
+                self.set_node(path, Some(old.clone().with_expiry(entry.expiry)), 0)?;
             }
             return Ok(None);
         }

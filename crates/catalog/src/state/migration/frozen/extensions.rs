@@ -46,6 +46,7 @@ pub struct ExtensionsV4 {
 /// The state that format 5 added.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ExtensionsV5 {
+    #[serde(with = "super::confirmations")]
     pub confirmations: confirmations::Confirmations,
     pub request_authors: request_order::RequestAuthors,
     pub lifted_blobs: Arc<BTreeSet<BlobRef>>,

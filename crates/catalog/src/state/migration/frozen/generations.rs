@@ -2,6 +2,20 @@
 
 use super::*;
 
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Generation {
+    pub summary: GenerationSummary,
+    pub nonce: u128,
+    /// `None` in catalog format 1.
+    #[serde(skip)]
+    pub provenance: Option<Provenance>,
+    #[serde(skip)]
+    pub tree: Tree,
+    /// `tree` is this generation's own only at and below this path and its further retained prefixes.
+    #[serde(skip)]
+    pub retained_prefix: CatalogPath,
+}
+
 impl FrozenState {
     /// Iterates over the retained generations, oldest first. Their numbers may have gaps.
     pub fn iter_generations(&self) -> impl Iterator<Item = &GenerationSummary> {

@@ -19,6 +19,7 @@ use std::{
 
 use draft::Draft;
 use extensions::{Extensions, ExtensionsV3, ExtensionsV4, ExtensionsV5, ExtensionsV6};
+pub use generations::Generation;
 pub use publication::Publication;
 use serde::{Deserialize, Serialize};
 use splitkey_store::{BlobHash, BlobRef};
@@ -27,8 +28,7 @@ use crate::state::{
     CatalogPath, Change, Command, CommitLimits, CommitRequest, Content, Entry, Expiry,
     ExtensionCommand, FileAttributes, FormatVersion, GenerationSummary, HistoryUsage,
     MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Totals,
-    Tree, generations::Generation, records::confirmations::Confirmation, site::Site,
-    sorted_map::SortedMap,
+    Tree, records::confirmations::Confirmation, site::Site, sorted_map::SortedMap,
 };
 
 /// The part of the state that a snapshot stores as one record.
@@ -166,7 +166,7 @@ impl FrozenState {
             Command::RaiseFormat(_) => {}
             Command::RecordHistoryLoss { time } => self.record_history_loss(time),
             Command::Extension(command) => return self.apply_extension_command(command),
-            #[allow(unreachable_patterns, reason = "later commands need no arm here")]
+
             _ => return Err(describe_later_command()),
         }
         Ok(self.generation)

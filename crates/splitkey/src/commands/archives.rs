@@ -1,0 +1,130 @@
+//! `splitkey archives`
+
+use std::io::{self, Write};
+
+use bytesize::ByteSize;
+use splitkey_admin_api::publishing::{ArchiveSummary, GetArchiveSummaries};
+use splitkey_catalog::state::CatalogPath;
+use splitkey_publisher::{
+    CommitOptions, Plan, PublishRequest, build_path_parser, format_unix_time, publish_plan,
+};
+
+use crate::admin::ConnectionOptions;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    list: ListArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the archives, each with its last publish (the default)
+    List(ListArguments),
+    /// Give a published directory a history of its own; `publish --prefix` does that too
+    Add(ChangeArguments),
+    /// Return an archive's paths to the enclosing archive; no file is withdrawn
+    Remove(ChangeArguments),
+}
+
+#[derive(clap::Args)]
+struct ListArguments {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+struct ChangeArguments {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// Directory of the site
+    #[arg(value_name = "PATH", value_parser = build_path_parser())]
+    prefix: CatalogPath,
+    #[command(flatten)]
+    commit: CommitOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.action.unwrap_or(Action::List(arguments.list)) {
+        Action::List(arguments) => list_archives(arguments).await,
+        Action::Add(arguments) => change_archive(arguments, true).await,
+        Action::Remove(arguments) => change_archive(arguments, false).await,
+    }
+}
+
+fn convert_to_json(archive: &ArchiveSummary) -> serde_json::Value {
+    let last_publish = archive.last_publish.as_ref().map(|publish| {
+        serde_json::json!({"time": publish.time, "author": publish.author, "prefix": publish.prefix.to_string()})
+    });
+    serde_json::json!({
+        "prefix": archive.prefix.to_string(),
+        "file_count": archive.totals.file_count,
+        "byte_count": archive.totals.byte_count,
+        "generations": archive.generations,
+        "last_publish": last_publish,
+    })
+}
+
+async fn list_archives(arguments: ListArguments) -> anyhow::Result<()> {
+    let session = arguments.connection.connect().await?;
+    let archives = match session.call(GetArchiveSummaries {}).await {
+        Err(error) if error.is_unknown_route() => {
+            anyhow::bail!(
+                "the origin runs release 0.4.0, which has no list of archives; upgrade it"
+            )
+        }
+        result => result?,
+    };
+    let mut output = io::stdout().lock();
+    if arguments.json {
+        let archives = Vec::from_iter(archives.iter().map(convert_to_json));
+        return Ok(writeln!(
+            output,
+            "{:#}",
+            serde_json::json!({"archives": archives})
+        )?);
+    }
+    writeln!(
+        output,
+        "    FILES        SIZE  GENERATIONS  LAST PUBLISH          AUTHOR            ARCHIVE"
+    )?;
+    for archive in archives {
+        let publish = archive.last_publish.as_ref();
+        writeln!(
+            output,
+            "{:>9}  {:>10}  {:>11}  {:20}  {:16}  {}",
+            archive.totals.file_count,
+            ByteSize(archive.totals.byte_count).to_string(),
+            archive.generations.len(),
+            publish.map_or("-".into(), |publish| format_unix_time(publish.time)
+                .to_string()),
+            publish.map_or("-", |publish| &publish.author),
+            archive.prefix,
+        )?;
+    }
+    Ok(())
+}
+
+async fn change_archive(arguments: ChangeArguments, is_archive: bool) -> anyhow::Result<()> {
+    let (session, prefix) = (arguments.connection.connect().await?, &arguments.prefix);
+    let action = if is_archive { "add" } else { "remove" };
+    let request = PublishRequest {
+        description: format!("archives {action} {prefix}"),
+        prefix: Some(prefix.clone()),
+        ..PublishRequest::default()
+    };
+    Ok(
+        publish_plan(&session, &arguments.commit, request, async |planner| {
+            Ok(Plan::from_iter([planner
+                .plan_archive_change(prefix, is_archive)
+                .await?]))
+        })
+        .await?,
+    )
+}
