@@ -11,7 +11,7 @@ cluster that a restore has replaced. A rehearsal and a real restore were the sam
 | A recovery | A file saying that the disk had seen another quorum, and whether that cluster had run without it | [H95](bugs/h95-old-origin-outranks-restored-site.md), [L61](bugs/l61-abandoned-restore-supersedes-site.md), [H134](bugs/h134-old-disk-outranks-small-restore.md) |
 | Nobody | An origin with an old disk and an old configuration looks like a site of one origin | [L9](bugs/l9-old-disk-and-configuration.md) |
 
-Six fixes each caused the next bug. W38 and H48 show why: an edge gets the same messages in both, and must act differently. The
+Fix after fix caused the next bug. W38 and H48 show why: an edge gets the same messages in both, and must act differently. The
 missing information is the operator's intent, so the operator now states it.
 
 ## Design
@@ -52,6 +52,12 @@ A model that did not write the design attacked it on paper.
 | A rehearsal at a member's address would count as a copy of the site's blobs | Origins state whether they are in a rehearsal, and the blob routes check it |
 | The record's file may be unwritable or torn | The node warns, and goes on from memory. The file is not bound to the CA, which rotates |
 | Release 0.4.0 would ignore the second ALPN entry | It does not, and a case shows that |
+
+## What the tests found
+
+- The coordinator's second report, after its fence, had no identity. Its plan then changed, and a site with one restored and one old disk never resumed (H134's case `2 1`).
+- The cases of L61, W42 and W7's `--start-edge` expected an edge to serve a replaced cluster, rolled-back disks or a rehearsal on their way to the bug. Edges now refuse
+  all three, so those steps were changed.
 
 ## What stays
 

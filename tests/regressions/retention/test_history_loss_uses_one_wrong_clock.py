@@ -85,7 +85,8 @@ def test_history_loss_uses_one_wrong_clock():
             )
         start_origins()
         if COMMAND == "recover":
-            get_date(b"earlier")
+            for origin in cluster.origins:
+                cluster.wait_until_ready(origin)
             run_checked(cluster, "recover", "--accept-data-loss", config=cluster.create_admin_config([first_origin]))
         elif COMMAND == "bootstrap":
             run_checked(cluster, "bootstrap", "--replace-site")
