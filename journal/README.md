@@ -69,6 +69,8 @@ seen once) and T (faults of the tests).
 - [The catalog's tree](catalog-tree.md)
 - [Publishes by prefix, takedowns and failed publishes](several-archives.md)
 - [Keeping one archive from harming another](archive-isolation.md)
+- [Archives as records](archives.md)
+- [Durations on a counter of elapsed time](elapsed-time.md)
 - [A mount that disappears](deletion-guard.md)
 - [Speed of publishing](publish-speed.md)
 - [Replication and garbage collection of blobs](blob-lifecycle.md)
