@@ -32,6 +32,9 @@ report from the edge for each read, which would cost the origin the per-byte sil
 Each worker counts into its own summary of 10 s. The next response after an interval's end wakes one task, which merges it into rings of 10 s, 5 min, 1 h and 1 day.
 A request merges them too. So an idle origin does nothing, and no relay thread waits for a merge. The counts are not saved: they can be recomputed from the log.
 
+On three origins, 30,000 downloads in split mode and passthrough gave 120,000,000 bytes, exactly what the load generator verified. Twenty downloads of 200 MB that curl
+aborted after 800 kB counted 24.9 MB, and the edge had written 25.0 MB to their sockets.
+
 ## Cost
 
 Release build, one origin worker, 256 clients on kept-alive connections, 4,000 files of 4 kB with Zipf popularity, on a machine with a load of 50 to 110.

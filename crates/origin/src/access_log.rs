@@ -306,11 +306,15 @@ impl LogBuffer {
         }
     }
 
+    /// Whether anything uses the records of responses.
+    pub fn is_enabled(&self) -> bool {
+        self.statistics.is_some() || self.accesses.is_some() || self.outcomes.is_some()
+    }
+
     /// Returns the ID of a new response, or `None` if nothing would use its record.
     pub fn allocate_id(&mut self) -> Option<u64> {
         self.last_id = self.last_id.wrapping_add(1);
-        (self.statistics.is_some() || self.accesses.is_some() || self.outcomes.is_some())
-            .then_some(self.last_id)
+        self.is_enabled().then_some(self.last_id)
     }
 
     pub fn append_start(&mut self, record: &ResponseRecord, edge: &str) {

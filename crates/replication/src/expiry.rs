@@ -139,6 +139,7 @@ impl Expirer {
                 .map_or(deadline, |paced| paced.max(deadline))
         });
         let deadlines = (publications.chain(paths))
+            .chain(state.get_blocks().get_next_expiry())
             .chain(plan_retention(&state, config, recorded).next_deadline);
         let deadline = deadlines.filter(|deadline| *deadline > recorded).min();
         let Some((deadline, reading)) = deadline.zip(replicator.read_elapsed_time()) else {

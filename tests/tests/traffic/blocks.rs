@@ -1,6 +1,13 @@
 //! `splitkey block`, `splitkey unblock` and `splitkey blocks`.
 
-use std::{fs, io::Read, net::Ipv4Addr, process::Command, thread};
+use std::{
+    fs,
+    io::Read,
+    net::Ipv4Addr,
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -134,6 +141,25 @@ fn long_list_reaches_a_restarted_edge_and_one_more_block_sends_little() -> Resul
     );
     run_command(&cluster, "unblock --list crawlers")?;
     wait_for_edges(&cluster, 1)
+}
+
+#[test]
+fn timed_block_ends_by_itself_and_not_early() -> Result<()> {
+    let cluster = Cluster::start(3, 1)?;
+    run_command(&cluster, "block 192.0.2.0/24 --for 7d")?;
+    let start = Instant::now();
+    run_command(&cluster, "block 127.0.0.1 --for 3s")?;
+    let blocks = wait_for_json(&cluster, "blocks", |blocks| {
+        blocks[0]["network"] == "192.0.2.0/24"
+    })?;
+    assert!(start.elapsed() >= Duration::from_secs(3));
+    let remaining_seconds = blocks[0]["remaining_seconds"].as_u64().unwrap_or(0);
+    assert!(
+        (6 * 86_400..7 * 86_400).contains(&remaining_seconds),
+        "{blocks}"
+    );
+    wait_for_edges(&cluster, 1)?;
+    cluster.wait_until_serving(0)
 }
 
 #[test]

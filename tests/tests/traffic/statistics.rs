@@ -194,6 +194,31 @@ fn running_download_is_shown_and_client_text_stays_text() -> Result<()> {
 }
 
 #[test]
+fn responses_count_for_the_innermost_archive_of_their_path() -> Result<()> {
+    let cluster = start_counting_cluster(1, 1)?;
+    cluster.publish_files(&[("/file", "1")])?;
+    for (prefix, content) in [("/debian", "22"), ("/debian/security", "4444")] {
+        let tree = cluster.create_directory()?;
+        fs::write(tree.join("file"), content)?;
+        cluster
+            .create_admin_command("publish")
+            .args(["--prefix", prefix])
+            .arg(tree)
+            .run_checked()?;
+    }
+    for path in ["/file", "/debian/file", "/debian/security/file"] {
+        assert_eq!(cluster.get(0, path)?.status, 200);
+    }
+    wait_for_json(&cluster, "stats --by archive", |report| {
+        let has_bytes = |(archive, bytes)| find_row(report, "archive", archive)["bytes"] == bytes;
+        [("/", 1), ("/debian", 2), ("/debian/security", 4)]
+            .into_iter()
+            .all(has_bytes)
+    })
+    .map(drop)
+}
+
+#[test]
 fn origin_without_statistics_is_named() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     let error = cluster

@@ -232,9 +232,9 @@ impl CatalogState {
                 self.expire_generations_before(oldest_retained)
             }
             Command::ExpireHistory(expiries) => self.expire_history(&expiries),
-            Command::AdvanceTime(reading) => self.counter.advance(reading),
+            Command::AdvanceTime(reading) => self.advance_time(reading),
             Command::Timed(reading, command) => {
-                self.counter.advance(reading);
+                self.advance_time(reading);
                 return self.apply(*command);
             }
             Command::Revoke { edge } => {
@@ -245,6 +245,11 @@ impl CatalogState {
             Command::Extension(command) => return self.apply_extension_command(command),
         }
         Ok(self.generation)
+    }
+
+    fn advance_time(&mut self, reading: TimeReading) {
+        self.counter.advance(reading);
+        self.expire_blocks();
     }
 
     /// From now on, every request path counts as having held unknown content until `time`.

@@ -1,5 +1,8 @@
 //! Reads and changes the site's rules and blocked networks for an administrator.
 
+use std::{sync::Arc, time::Instant};
+
+use parking_lot::Mutex;
 use splitkey_admin_api::{
     clients::{
         BLOCKS_SUBJECT, Block, BlockFilter, ChangeBlocks, GetRules, ListBlocks, RULES_SUBJECT,
@@ -9,7 +12,7 @@ use splitkey_admin_api::{
 };
 use splitkey_catalog::{
     Catalog, Command,
-    state::{CatalogState, ExtensionCommand},
+    state::{CatalogState, ElapsedTime, ExtensionCommand, Stopwatch, TimeReading},
 };
 use splitkey_link::{
     PeerIdentity,
@@ -21,7 +24,47 @@ use tokio::task::spawn_blocking;
 
 use crate::operations::{propose_in_order, reject_as_invalid, reject_as_unavailable};
 
+/// Measures the catalog's elapsed time, from which timed blocks count.
+#[derive(Clone)]
+struct BlockClock {
+    catalog: Catalog,
+    stopwatch: Arc<Mutex<Stopwatch>>,
+}
+
+impl BlockClock {
+    /// A stopwatch loses time unless it reads each state.
+    fn start(catalog: &Catalog) -> Self {
+        let clock = Self {
+            catalog: catalog.clone(),
+            stopwatch: Arc::default(),
+        };
+        let (follower, mut states) = (clock.clone(), catalog.subscribe());
+        states.mark_changed();
+        splitkey_link::spawn_supervised(async move {
+            while states.changed().await.is_ok() {
+                follower.read_elapsed_time();
+            }
+        });
+        clock
+    }
+
+    fn read_elapsed_time(&self) -> Option<TimeReading> {
+        let mut stopwatch = self.stopwatch.lock();
+        let state = self.catalog.subscribe().borrow().clone();
+        stopwatch.read_time(&state, Instant::now())
+    }
+
+    fn attach_time(&self, command: Command) -> Command {
+        match self.read_elapsed_time() {
+            Some(reading) => Command::Timed(reading, command.into()),
+            None => command,
+        }
+    }
+}
+
 pub(crate) fn create_admin_routes(catalog: &Catalog) -> Routes {
+    let reader_clock = BlockClock::start(catalog);
+    let writer_clock = reader_clock.clone();
     let [rules_reader, rules_writer, blocks_reader, blocks_writer] =
         [(); 4].map(|()| catalog.clone());
     Routes::default()
@@ -36,12 +79,15 @@ pub(crate) fn create_admin_routes(catalog: &Catalog) -> Routes {
         })
         .add_rpc(ListBlocks, async move |_, filter| {
             let state = (blocks_reader.read_barrier().await).map_err(reject_as_unavailable)?;
-            let listing = spawn_blocking(move || list_blocks(&state, &filter));
+            let now = (reader_clock.read_elapsed_time())
+                .map_or(state.get_elapsed_time(), |reading| reading.time);
+            let listing = spawn_blocking(move || list_blocks(&state, &filter, now));
             listing.await.map_err(reject_as_unavailable)
         })
         .add_rpc_with_id(ChangeBlocks, async move |author, id, change| {
             validate_change(&blocks_writer, &change).await?;
-            let command = Command::Extension(ExtensionCommand::ChangeBlocks(change));
+            let command = writer_clock
+                .attach_time(Command::Extension(ExtensionCommand::ChangeBlocks(change)));
             propose_change(&blocks_writer, &author, id, BLOCKS_SUBJECT, command).await
         })
 }
@@ -54,7 +100,7 @@ async fn validate_change(catalog: &Catalog, change: &BlockChange) -> Result<(), 
     validate_name(list).map_err(reject_as_invalid)?;
     let state = (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
     let (mut blocks, change) = (Blocks::clone(state.get_blocks()), change.clone());
-    let trial = spawn_blocking(move || blocks.apply_change(change, |_| Default::default()));
+    let trial = spawn_blocking(move || blocks.apply_change(change, |_| ElapsedTime::default()));
     (trial.await.map_err(reject_as_unavailable)?).map_err(reject_as_invalid)
 }
 
@@ -70,7 +116,7 @@ async fn propose_change(
     Ok(())
 }
 
-fn list_blocks(state: &CatalogState, filter: &BlockFilter) -> Vec<Block> {
+fn list_blocks(state: &CatalogState, filter: &BlockFilter, now: ElapsedTime) -> Vec<Block> {
     let overlaps_filter = |network: &IpNet| {
         (filter.networks.iter()).any(|other| other.contains(network) || network.contains(other))
     };
@@ -81,6 +127,6 @@ fn list_blocks(state: &CatalogState, filter: &BlockFilter) -> Vec<Block> {
     Vec::from_iter(entries.map(|entry| Block {
         network: entry.network,
         list: entry.list.into(),
-        remaining_seconds: None,
+        remaining_seconds: (entry.expires_at).map(|time| time.get_duration_since(now).as_secs()),
     }))
 }

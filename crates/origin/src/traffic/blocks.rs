@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use axum::{Extension, extract::Path, routing::post};
-use splitkey_catalog::Catalog;
+use splitkey_catalog::{Catalog, state::ElapsedTime};
 use splitkey_link::{
     PeerIdentity,
     blocks::{BlockDifferences, BlockListVersion, FetchBlocks, MAX_POLL_WAIT, POLL_ROUTE},
@@ -22,7 +22,7 @@ use crate::{admission::Admission, operations::reject_as_unavailable};
 struct BlockIndexer {
     catalog: Catalog,
     /// What `list` was built from. Locked while another is built.
-    source: Mutex<Arc<Blocks<()>>>,
+    source: Mutex<Arc<Blocks<ElapsedTime>>>,
     list: Arc<ArcSwap<BlockList>>,
     version: watch::Sender<BlockListVersion>,
 }

@@ -4,6 +4,7 @@ use std::{borrow::Cow, net::IpAddr};
 
 use serde::{Deserialize, Serialize};
 use splitkey_admin_api::traffic::TrafficKeys;
+use splitkey_catalog::state::CatalogState;
 use splitkey_http::{Request, Response};
 use splitkey_tls::Mode;
 
@@ -43,6 +44,13 @@ impl RequestedContent {
         Self {
             path: std::mem::take(&mut response.catalog_path),
             ..Self::default()
+        }
+    }
+
+    pub fn find_archive(&mut self, state: &CatalogState) {
+        if let Some(path) = self.path.strip_prefix(b"/") {
+            let archive = state.find_archive(path.strip_suffix(b"/").unwrap_or(path));
+            self.archive_length = 1 + archive.as_bytes().len();
         }
     }
 

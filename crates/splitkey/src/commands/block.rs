@@ -35,6 +35,9 @@ pub struct BlockArguments {
     /// A file with one network per line. Headings, comments and other columns are ignored
     #[arg(group = "source", long)]
     file: Option<PathBuf>,
+    /// End the block after this time, such as 12h or 7d [default: never]
+    #[arg(long = "for", value_name = "DURATION", value_parser = parse_block_duration)]
+    duration: Option<Duration>,
     /// The list that gets the networks [default: manual]
     #[arg(long, value_name = "NAME")]
     list: Option<String>,
@@ -71,6 +74,12 @@ pub struct ListArguments {
     json: bool,
 }
 
+fn parse_block_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(duration.as_secs() > 0, "expected at least 1s");
+    Ok(duration)
+}
+
 fn read_networks(path: &Path) -> anyhow::Result<Vec<IpNet>> {
     let mut networks = Vec::new();
     visit_rows(&read_list_file(path)?, |row| {
@@ -101,14 +110,17 @@ pub async fn run_block(arguments: BlockArguments) -> anyhow::Result<()> {
     }
     let list = arguments.list.unwrap_or("manual".into());
     splitkey_link::validate_name(&list).context("--list")?;
+    let period = (arguments.duration).map_or("without an end".into(), |duration| {
+        format!("for {}", humantime::format_duration(duration))
+    });
     let outcome = format!(
-        "Blocked {} in list {list}.",
+        "Blocked {} in list {list}, {period}.",
         format_count(networks.len() as u64, "network")
     );
     let change = BlockChange::Add {
         list,
         networks,
-        duration: None,
+        duration: arguments.duration,
         replaces_list: arguments.replace,
     };
     submit_block_change(&Admin::load(&arguments.admin.config).await?, &change).await?;
