@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use splitkey_admin_api::publishing::{
-    GetArchives, GetGenerationArchives, GetLastPublishes, GetProvenances,
+    GetArchives, GetFormatVersion, GetGenerationArchives, GetLastPublishes, GetProvenances,
 };
-use splitkey_catalog::state::{CatalogPath, Change, GenerationArchives};
+use splitkey_catalog::state::{CatalogPath, Change, FormatVersion, GenerationArchives};
 
 use super::{Planner, PublishError, Result};
 
@@ -90,6 +90,10 @@ impl Planner<'_> {
         prefix: &CatalogPath,
         is_archive: bool,
     ) -> Result<Change> {
+        if self.session.call(GetFormatVersion {}).await? < FormatVersion::SEVENTH {
+            let message = "this needs catalog format 7, which follows the upgrade of every origin from release 0.4.0";
+            return Err(PublishError::InvalidRequest(message.into()));
+        }
         self.find_entries(self.generation, std::slice::from_ref(prefix))
             .await?;
         if !is_archive && !prefix.is_root() && !self.list_archives().await?.0.contains_key(prefix) {

@@ -12,49 +12,40 @@ use splitkey_publisher::{
 use crate::admin::ConnectionOptions;
 
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Arguments {
-    #[command(subcommand)]
-    action: Option<Action>,
-    #[command(flatten)]
-    list: ListArguments,
-}
-
-#[derive(clap::Subcommand)]
-enum Action {
-    /// List the archives, each with its last publish (the default)
-    List(ListArguments),
-    /// Give a published directory a history of its own; `publish --prefix` does that too
-    Add(ChangeArguments),
-    /// Return an archive's paths to the enclosing archive; no file is withdrawn
-    Remove(ChangeArguments),
-}
-
-#[derive(clap::Args)]
-struct ListArguments {
     #[command(flatten)]
     connection: ConnectionOptions,
-    /// Print JSON
-    #[arg(long)]
+    #[arg(default_value = "list")]
+    action: Action,
+    /// Directory of the site to add or remove
+    #[arg(
+        value_name = "PATH",
+        value_parser = build_path_parser(),
+        required_if_eq_any = [("action", "add"), ("action", "remove")]
+    )]
+    prefix: Option<CatalogPath>,
+    /// Print the list as JSON
+    #[arg(long, conflicts_with = "prefix")]
     json: bool,
-}
-
-#[derive(clap::Args)]
-struct ChangeArguments {
-    #[command(flatten)]
-    connection: ConnectionOptions,
-    /// Directory of the site
-    #[arg(value_name = "PATH", value_parser = build_path_parser())]
-    prefix: CatalogPath,
     #[command(flatten)]
     commit: CommitOptions,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Action {
+    /// List the archives, each with its last publish
+    List,
+    /// Give a published directory a history of its own; `publish --prefix` does that too
+    Add,
+    /// Return an archive's paths to the enclosing archive; no file is withdrawn
+    Remove,
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    match arguments.action.unwrap_or(Action::List(arguments.list)) {
-        Action::List(arguments) => list_archives(arguments).await,
-        Action::Add(arguments) => change_archive(arguments, true).await,
-        Action::Remove(arguments) => change_archive(arguments, false).await,
+    match (&arguments.prefix, arguments.action) {
+        (None, _) => list_archives(&arguments).await,
+        (Some(_), Action::List) => anyhow::bail!("`archives list` takes no PATH"),
+        (Some(prefix), action) => change_archive(&arguments, prefix, action == Action::Add).await,
     }
 }
 
@@ -71,7 +62,7 @@ fn convert_to_json(archive: &ArchiveSummary) -> serde_json::Value {
     })
 }
 
-async fn list_archives(arguments: ListArguments) -> anyhow::Result<()> {
+async fn list_archives(arguments: &Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
     let archives = match session.call(GetArchiveSummaries {}).await {
         Err(error) if error.is_unknown_route() => {
@@ -111,8 +102,12 @@ async fn list_archives(arguments: ListArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn change_archive(arguments: ChangeArguments, is_archive: bool) -> anyhow::Result<()> {
-    let (session, prefix) = (arguments.connection.connect().await?, &arguments.prefix);
+async fn change_archive(
+    arguments: &Arguments,
+    prefix: &CatalogPath,
+    is_archive: bool,
+) -> anyhow::Result<()> {
+    let session = arguments.connection.connect().await?;
     let action = if is_archive { "add" } else { "remove" };
     let request = PublishRequest {
         description: format!("archives {action} {prefix}"),
