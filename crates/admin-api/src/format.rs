@@ -63,7 +63,7 @@ pub fn format_names<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> String
     }
 }
 
-pub(crate) fn format_rate(bytes_per_second: f64) -> String {
+pub fn format_rate(bytes_per_second: f64) -> String {
     let bits_per_second = bytes_per_second * 8.0;
     let units = [(1e12, "Tbps"), (1e9, "Gbps"), (1e6, "Mbps")];
     let (scale, unit) = units

@@ -56,6 +56,8 @@ pub struct Request<'a> {
     pub referer: Option<&'a [u8]>,
     /// The `splitkey-probe` field, with which a DNS server identifies itself.
     pub probe_token: Option<&'a [u8]>,
+    /// The `splitkey-trace` field asks for `Server-Timing`. Its value is ignored.
+    pub is_traced: bool,
     /// As recognized from the head, before any override by the settings.
     pub capabilities: Capabilities,
     /// Bytes of input that the head occupies.
@@ -152,6 +154,7 @@ impl<'a> Request<'a> {
                 b"accept" => request.accept = Some(value),
                 b"referer" => request.referer = Some(value),
                 b"splitkey-probe" => request.probe_token = Some(value),
+                b"splitkey-trace" => request.is_traced = true,
                 b"transfer-encoding" => has_body = true,
                 b"connection" => {
                     for option in split_list(value) {

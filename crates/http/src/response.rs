@@ -180,7 +180,7 @@ impl Response {
         }
         self.check_listing_length();
         let mut cache_control = std::mem::take(&mut self.cache_control);
-        if self.is_private {
+        if self.is_private || request.is_traced {
             cache_control.to_mut().push_str(", private");
         }
         self.add_field("Cache-Control", &[cache_control.as_bytes()]);

@@ -149,7 +149,10 @@ impl OriginNode {
         let ledger = Ledger::open(&config.data_directory, evidence.clone());
         let sent_blobs = fill::SentBlobs::open(&config.data_directory);
         let client_controls = ClientControls::default();
+        let edge_distances = fill::EdgeDistances::default();
         let dependencies = relay::Dependencies {
+            origin_name: name.as_str().into(),
+            edge_distances: edge_distances.clone(),
             client_controls: client_controls.clone(),
             sent_blobs: sent_blobs.clone(),
             evidence: evidence.clone(),
@@ -205,6 +208,7 @@ impl OriginNode {
             admission.clone(),
             catalog.subscribe(),
             sent_blobs.clone(),
+            edge_distances,
         ));
         let drain_signal = CancellationToken::new();
         let has_caught_up = Arc::<AtomicBool>::default();

@@ -8,6 +8,7 @@ mod handover;
 mod monitoring;
 mod restarts;
 mod status;
+mod trace;
 mod upgrade;
 
 use std::{path::Path, process::Command};

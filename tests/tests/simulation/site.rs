@@ -103,6 +103,8 @@ impl Site {
             ..self.tagging_config.clone()
         };
         Ok(Dependencies {
+            origin_name: "origin".into(),
+            edge_distances: Default::default(),
             sent_blobs: Default::default(),
             sha256_cache: Sha256Cache::new(self.store.clone()).0,
             certificates: self.certificates.clone(),

@@ -20,7 +20,7 @@ use crate::{
     access_log::LogBuffer,
     admission::{ConnectionPermit, Controller, EdgeShare, LinkCommitment, Refusal, Work},
     evidence::{Evidence, Recorder},
-    fill::SentBlobs,
+    fill::{EdgeDistances, SentBlobs},
     metrics::{METRICS, ResponseCounts},
     traffic::ClientControls,
 };
@@ -114,6 +114,8 @@ impl Peer {
 
 /// One worker's services.
 pub(crate) struct Environment {
+    pub origin_name: Arc<str>,
+    pub edge_distances: EdgeDistances,
     pub site: Site,
     pub certificates: SiteCertificates,
     pub store: BlobStore,

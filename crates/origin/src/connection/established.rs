@@ -18,6 +18,7 @@ use super::{
     count_error,
     input::{InputWindow, RequestBuffer},
     outcomes::OutcomeTracker,
+    trace::Trace,
     transport::Alert,
     unread::UnreadResponses,
 };
@@ -81,6 +82,9 @@ pub(crate) struct Established {
     pub(super) requests: RequestBuffer,
     /// The barriers that were asked for and have not completed. They complete in order.
     pub(super) pending_barrier_count: u8,
+    /// When the phase last became [`Phase::AwaitingBarrier`].
+    pub(super) barrier_started_at: Instant,
+    pub(super) trace: Option<Box<Trace>>,
     /// The end of the input that the last of them covers.
     barrier_end: InputOffset,
     pub(super) input_window: InputWindow,
@@ -117,6 +121,8 @@ impl Established {
             descriptor: None,
             requests: RequestBuffer::default(),
             pending_barrier_count: 0,
+            barrier_started_at: now,
+            trace: None,
             barrier_end: InputOffset::default(),
             input_window,
             progressed_at: now,
@@ -316,7 +322,7 @@ impl Established {
         if self.transport.has_failed() {
             return abort("invalid_record");
         }
-        Ok(match &self.phase {
+        let action = match &self.phase {
             Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
             Phase::Backlogged if self.has_pipeline_room(context) => WorkerAction::RunBody,
             Phase::AwaitingLookup { requests, .. } => WorkerAction::LookUpBlobs(requests.clone()),
@@ -326,7 +332,9 @@ impl Established {
             Phase::Closing => self.poll_close(context)?,
             Phase::AwaitingBarrier => self.request_barrier(),
             Phase::Backlogged | Phase::Sending(_) => WorkerAction::Wait,
-        })
+        };
+        self.update_trace(context.now);
+        Ok(action)
     }
 
     /// Asks for a barrier, unless a pending one covers all input.
@@ -363,7 +371,7 @@ impl Established {
             // A head that ends the input is the common case, and is parsed only after the barrier.
             let ends_with_head = input.ends_with(b"\r\n\r\n") && input[0].is_ascii_alphabetic();
             if ends_with_head || Request::parse(input).is_some() {
-                self.phase = Phase::AwaitingBarrier;
+                (self.phase, self.barrier_started_at) = (Phase::AwaitingBarrier, context.now);
                 return Ok(self.request_barrier());
             }
             self.phase = Phase::Reading {

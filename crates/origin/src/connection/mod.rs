@@ -20,6 +20,7 @@ mod rules;
 mod sealing;
 mod served;
 mod sha256_cache;
+mod trace;
 mod transport;
 mod unread;
 

@@ -110,6 +110,9 @@ impl Established {
                 }
                 None => break,
             };
+            if request.is_traced {
+                self.start_trace();
+            }
             (self.requests.exemption).apply_to(&mut request, context.environment.site.get_config());
             // Closing makes the client's next request go to another origin or edge.
             let request_end = offset + request.length;
@@ -256,6 +259,9 @@ impl Established {
             && !(self.client).has_spare_passthrough_budget(response.body.get_length(), context.now)
         {
             response.redirect_to_overflow_url();
+        }
+        if request.is_traced {
+            self.trace_content(&response.body, context);
         }
         match self.admit_response(&mut request, &mut response, lookups, context) {
             Ok(permit) => {
@@ -455,10 +461,13 @@ impl Established {
     fn start_response(
         &mut self,
         request: &Request,
-        response: Response,
+        mut response: Response,
         permit: Option<BodyPermit>,
         context: &mut Context,
     ) {
+        if request.is_traced {
+            self.add_server_timing(request.method, &mut response, context);
+        }
         let content = &mut self.outcomes.next_content;
         // A refusal has replaced the content.
         content.allowance.take_if(|_| !response.status.is_success());
@@ -523,7 +532,7 @@ impl Established {
 }
 
 /// Returns the shortest range of the blob of `body` that has all of its content.
-fn get_enclosing_range(body: &Body) -> std::ops::Range<u64> {
+pub(super) fn get_enclosing_range(body: &Body) -> std::ops::Range<u64> {
     let Body::Blob(_, parts) = body else {
         return 0..0;
     };

@@ -18,6 +18,8 @@ impl Established {
             && body.get_length() > INLINE_LIMIT
             && request.method != "HEAD"
             && !(request.capabilities).contains(Capabilities::NEEDS_PERSISTENT_CONNECTION)
+            // A traced client asks for the times of this body in its next request.
+            && !request.is_traced
             && self.supports_descriptors()
         {
             request.keep_alive = false;

@@ -25,9 +25,27 @@ const HYSTERESIS: Duration = Duration::from_millis(5);
 const MAX_EDGES_PER_GATEWAY: usize = 32;
 /// Edges probe at least three times in this period.
 const EXPIRY_TIME: Duration = Duration::from_secs(60);
+/// A trace uses fewer samples, so that it shows a change of the route within a minute.
+const RECENT_SAMPLE_COUNT: usize = 3;
 
-pub fn create_routes(admission: Admission) -> Routes {
-    let distances = Arc::new(Mutex::new(Distances::new(Instant::now())));
+#[derive(Clone)]
+pub struct EdgeDistances(Arc<Mutex<Distances>>);
+
+impl Default for EdgeDistances {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Distances::new(Instant::now()))))
+    }
+}
+
+impl EdgeDistances {
+    pub(crate) fn get_recent_round_trip(&self, edge_name: &str) -> Option<Duration> {
+        let distances = self.0.lock();
+        let samples = distances.edges.get(edge_name)?.samples.iter();
+        samples.take(RECENT_SAMPLE_COUNT).min().copied()
+    }
+}
+
+pub fn create_routes(admission: Admission, EdgeDistances(distances): EdgeDistances) -> Routes {
     Routes::default().add_rpc(MeasureDistance, async move |edge, probe| {
         let reply =
             (distances.lock()).handle_probe(&edge.name, probe, rand::random(), Instant::now());

@@ -29,7 +29,7 @@ use splitkey_link::{
 use splitkey_store::{BlobStore, MAX_FETCH_COUNT, ReadError, VerifiedSegment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-pub use self::{prefetch::prefetch, sent::SentBlobs};
+pub use self::{gateways::EdgeDistances, prefetch::prefetch, sent::SentBlobs};
 pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
 use crate::{
     admission::{Admission, EdgeShare},
@@ -58,11 +58,12 @@ pub fn router(
     admission: Admission,
     states: watch::Receiver<Arc<CatalogState>>,
     sent_blobs: SentBlobs,
+    edge_distances: EdgeDistances,
 ) -> Routes {
     let server = Server::new(store.clone(), admission.clone(), states, sent_blobs);
     crate::lease::create_routes(store, server.published.clone())
         .set_write_limiter(admission.get_write_limiter())
-        .merge(gateways::create_routes(admission))
+        .merge(gateways::create_routes(admission, edge_distances))
         .add_segment_handler(move |peer, request| serve_segment(server.clone(), peer, request))
 }
 

@@ -51,6 +51,8 @@ pub(crate) const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// What every worker uses.
 #[derive(Clone)]
 pub struct Dependencies {
+    pub origin_name: Arc<str>,
+    pub edge_distances: crate::fill::EdgeDistances,
     pub certificates: SiteCertificates,
     pub http: HttpConfig,
     pub admission: Admission,

@@ -28,6 +28,7 @@ pub(super) struct FrameSink<'a> {
     /// The connections to poll or to close once the handle is no longer borrowed.
     pub transitions: Vec<(ConnectionKey, Transition)>,
     pub has_failure: bool,
+    pub now: std::time::Instant,
 }
 
 impl FrameSink<'_> {
@@ -44,6 +45,9 @@ impl FrameSink<'_> {
         };
         let link = &mut self.links[*index];
         emit_frame(output, &mut link.peer);
+        if let Some(established) = connection.get_established() {
+            established.update_trace(self.now);
+        }
         let is_deferred = can_wait && link.peer.output.get_unsent().len() < MAX_DEFERRED_LENGTH;
         if !is_deferred && !std::mem::replace(&mut link.is_dirty, true) {
             self.dirty_links.push(*index);

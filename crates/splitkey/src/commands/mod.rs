@@ -35,6 +35,7 @@ mod settings;
 mod stats;
 mod status;
 mod takedown;
+mod trace;
 
 use splitkey_origin::node::OriginNode;
 
@@ -57,6 +58,8 @@ pub enum Command {
     Revoke(revoke::Arguments),
     /// Show the state of the origins and edges
     Status(status::Arguments),
+    /// Request a URL, and show where the time went
+    Trace(trace::Arguments),
     /// Show who has taken what, by archive, path, network, agent and mode
     Stats(stats::Arguments),
     /// Show who is taking what now, and refresh it
@@ -134,6 +137,7 @@ impl Command {
             Self::RotateCa(arguments) => rotate_ca::run(arguments),
             Self::Revoke(arguments) => revoke::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Trace(arguments) => trace::run(arguments).await,
             Self::Stats(arguments) => stats::run(arguments).await,
             Self::Top(arguments) => stats::run_top(arguments).await,
             Self::Block(arguments) => block::run_block(arguments).await,

@@ -106,6 +106,8 @@ impl Engine {
     pub fn new(dependencies: &Dependencies, waker: Waker, now: Instant) -> anyhow::Result<Self> {
         Ok(Self {
             environment: Environment {
+                origin_name: dependencies.origin_name.clone(),
+                edge_distances: dependencies.edge_distances.clone(),
                 site: Site::new(&dependencies.http)?,
                 certificates: dependencies.certificates.clone(),
                 store: dependencies.store.clone(),
@@ -446,6 +448,7 @@ impl Engine {
             dirty_links: &mut self.dirty_links,
             transitions: Vec::new(),
             has_failure: false,
+            now,
         };
         let has_tag_work = self.environment.handle.run(now, &mut sink);
         if sink.has_failure {
