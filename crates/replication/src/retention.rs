@@ -69,13 +69,21 @@ impl<'a> HistoryTrie<'a> {
     }
 
     /// Descends into the part with the most generations at each level, and returns the history there.
-    /// So a publisher gains no share by using many prefixes below its own.
+    /// So a publisher gains no share by using many prefixes below its own. The oldest generation breaks a tie.
     fn find_largest(&self, histories: &[RemainingHistory]) -> Option<usize> {
         let own_count = self.index.map_or(0, |index| histories[index].charged.len());
-        (self.children.values().rev())
-            .filter(|child| child.charged_count > own_count)
-            .max_by_key(|child| child.charged_count)
-            .map_or(self.index, |child| child.find_largest(histories))
+        let max_count = self
+            .children
+            .values()
+            .map(|child| child.charged_count)
+            .max();
+        (self.children.values())
+            .filter(|child| {
+                child.charged_count > own_count && Some(child.charged_count) == max_count
+            })
+            .filter_map(|child| child.find_largest(histories))
+            .min_by_key(|index| histories[*index].charged.front())
+            .or(self.index)
     }
 }
 
@@ -343,6 +351,8 @@ pub(super) mod tests {
                 (2, 99, 10),
                 "1 2 3 4 5 6 8 9 10 11",
             ),
+            // Among equal archives, the oldest generation goes.
+            ("z y x a", (2, 99, 3), "2 3 4"),
             // The root loses generation 2, which stays for the small archive that it has changed too.
             ("a /,a / / / /", (2, 99, 4), "1 2/a 4 5 6"),
         ] {
