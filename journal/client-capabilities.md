@@ -42,11 +42,12 @@ The same binary compared both recognitions on 2 million random orders of fields.
 
 apt-offline reads that field, and saved nothing (W90). Only `Content-Length` would let it accept a cut. So urllib gets both fields, but only in
 its exact order, which nginx, squid and aiohttp do not produce; [the first attempt](truncation.md#both-fields-were-a-mistake) had a wider match.
+A proxy that changes no field cannot be told from urllib ([B110](bugs/b110-transparent-proxy-rejects-both-lengths.md)).
 
 | Library | Result |
 |---|---|
 | urllib | Both fields |
-| requests that offers zstd | Only the length: that encoding shows urllib3 2, which checks it |
+| requests from 2.30 on that offers zstd and not br | Only the length: that shows urllib3 2, which checks it. Any zstd was [too wide](bugs/w101-browser-encodings.md) |
 | Other requests | Only chunks. With both fields, the common check `raw.tell() == Content-Length` rejects every file, because urllib3 counts no chunk |
 | `http.client`, urllib3 1 | Only chunks. nginx with an empty `Connection` forwards their order, and answers both fields with 502 |
 
@@ -55,8 +56,9 @@ its exact order, which nginx, squid and aiohttp do not produce; [the first attem
 ## Ranges that are no resumption
 
 A resumption starts at the length of a copy, so `bytes=0-N` and `bytes=-N` are none (B100). But a downloader of segments retries its first one
-with `bytes=0-N`, after it may have got the others of an earlier version. So known downloaders stay guarded, and others get at most 1 MiB.
-An unknown program that splits a file into segments of at most 1 MiB, and retries only its first across the URL's first change, can join versions.
+with `bytes=0-N`, after it may have got the others of an earlier version. So known downloaders stay guarded, and others get at most 32 KiB of the start and 1 MiB in all.
+The first limit was 1 MiB for the start too, which is [the usual slice of a cache](bugs/w100-slice-cache-cuts-file.md).
+An unknown program that splits a file into segments of at most 32 KiB, and retries only its first across the URL's first change, can join versions ([W102](bugs/w102-end-read-joins-versions.md)).
 A range inside a file stays guarded, since it is a segment as often as a read.
 
 ## Emacs

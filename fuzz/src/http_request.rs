@@ -29,6 +29,22 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     .collect()
 }
 
+/// A necessary condition for both length fields that does not depend on the product's recognition.
+fn may_be_direct_urllib(input: &[u8]) -> bool {
+    let mut headers = [httparse::EMPTY_HEADER; 128];
+    let mut request = httparse::Request::new(&mut headers);
+    request.parse(input).unwrap();
+    let has_field =
+        |name| (request.headers.iter()).any(|header| header.name.eq_ignore_ascii_case(name));
+    request.version == Some(1)
+        && (request.headers.last())
+            .is_some_and(|last| last.name == "Connection" && last.value == b"close")
+        && ["User-Agent", "Accept-Encoding"].into_iter().all(has_field)
+        && !["Via", "Forwarded", "X-Forwarded-For"]
+            .into_iter()
+            .any(has_field)
+}
+
 pub fn check_input(input: &[u8]) {
     // A published file's content can become a field's value too.
     assert!((detect_manifest_type(input).bytes()).all(|byte| byte.is_ascii_graphic()));
@@ -66,6 +82,7 @@ pub fn check_input(input: &[u8]) {
         .iter()
         .any(|header| header.name == "Transfer-Encoding");
     let accepts_both = (request.capabilities).contains(Capabilities::ACCEPTS_BOTH_LENGTH_FIELDS);
+    assert!(!accepts_both || may_be_direct_urllib(input));
     let expected_length = expected_length.filter(|_| !is_chunked || accepts_both);
     assert!(lengths == Vec::from_iter(expected_length.iter().map(String::as_bytes)));
     let location = head.headers.iter().find(|header| header.name == "Location");

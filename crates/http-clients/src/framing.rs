@@ -21,7 +21,11 @@ pub(super) fn recognize_framing(fields: &Fields, parser: Parser) -> Capabilities
     if checks_length(fields, parser) {
         Capabilities::empty()
     } else if is_exactly_urllib(fields, parser) {
-        chunked | Capabilities::ACCEPTS_BOTH_LENGTH_FIELDS
+        // An intermediary's field is the program's own, or that of a proxy which keeps the order.
+        match fields.contains(Intermediary) {
+            true => chunked,
+            false => chunked | Capabilities::ACCEPTS_BOTH_LENGTH_FIELDS,
+        }
     } else if has_library_order(fields) || may_be_library(fields, parser) {
         chunked
     } else {
@@ -32,8 +36,12 @@ pub(super) fn recognize_framing(fields: &Fields, parser: Parser) -> Capabilities
 fn checks_length(fields: &Fields, parser: Parser) -> bool {
     match parser {
         Parser::Strict => true,
-        // Only release 2 of urllib3 offers zstd.
-        Parser::Requests => fields.get_value(AcceptEncoding).ends_with(b", zstd"),
+        // Only release 2 of urllib3 offers zstd, and requests supports it from 2.30 on. The value with `br`
+        // proves nothing, because programs copy it from browsers.
+        Parser::Requests => {
+            fields.get_value(AcceptEncoding) == b"gzip, deflate, zstd"
+                && parse_version(fields.get_value(UserAgent)) >= Some((2, 30))
+        }
         Parser::Pip => is_recent_pip_download(fields),
         _ => false,
     }
@@ -42,16 +50,21 @@ fn checks_length(fields: &Fields, parser: Parser) -> bool {
 /// Recognizes pip's request for an archive, which it resumes only if it knows the length. From 26.1 on,
 /// its urllib3 checks that length, also for other programs that use pip's session.
 fn is_recent_pip_download(fields: &Fields) -> bool {
-    let parse_version = || {
-        let text = str::from_utf8(fields.get_value(UserAgent).strip_prefix(b"pip/")?).ok()?;
-        let mut numbers = text.split_once(" {")?.0.split('.').map(str::parse::<u32>);
-        Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
-    };
+    let user_agent = fields.get_value(UserAgent);
+    // pip follows its version with a JSON object.
+    let product_length = user_agent.windows(2).position(|pair| pair == b" {");
     matches!(
         fields.get_names(),
         [_, UserAgent, AcceptEncoding, Accept, ..]
     ) && is_identity(&fields.headers[2])
-        && parse_version() >= Some((26, 1))
+        && product_length.and_then(|length| parse_version(&user_agent[..length])) >= Some((26, 1))
+}
+
+/// Returns the major and minor version of `product`, which has the form `NAME/VERSION`.
+fn parse_version(product: &[u8]) -> Option<(u32, u32)> {
+    let (_, version) = str::from_utf8(product).ok()?.split_once('/')?;
+    let mut numbers = version.split('.').map(str::parse);
+    Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
 }
 
 /// These two compare the spelling too, which other libraries and some proxies change.
@@ -63,7 +76,7 @@ fn ends_with_close(fields: &Fields) -> bool {
     (fields.headers.last()).is_some_and(|last| last.name == "Connection" && last.value == b"close")
 }
 
-/// urllib surrounds a program's fields with its own, and no proxy keeps that order. If the program sets
+/// urllib surrounds a program's fields with its own, and few proxies keep that order. If the program sets
 /// `Accept-Encoding`, the order is also curl's and wget's, so the name must be urllib's.
 fn is_exactly_urllib(fields: &Fields, parser: Parser) -> bool {
     ends_with_close(fields)

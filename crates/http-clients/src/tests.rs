@@ -41,6 +41,10 @@ fn libraries_that_ignore_truncation_get_chunks() {
             &format_pip_fields("26.1", "identity"),
             &format_pip_fields("26.1 {}", "gzip"),
             &PIP.replace("pip/23.2", "python-requests/2.32"),
+            &format_pip_fields("", "gzip, deflate, zstd").replace("pip/", "python-requests/2.28"),
+            &format_pip_fields("", "gzip, deflate, br, zstd")
+                .replace("pip/", "python-requests/2.32"),
+            "Accept-Encoding: identity|Host: h|User-Agent: Python-urllib/3.11|Via: 1.1 a|Connection: close",
             "Host: h|Accept-Encoding: gzip",
             "Host: h|Accept-Encoding: identity",
             "User-Agent: tool|Host: h|Accept: */*|Connection: keep-alive",

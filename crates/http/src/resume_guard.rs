@@ -8,9 +8,11 @@ use http::StatusCode;
 
 use super::{Capabilities, HttpConfig, Request, Response, range::has_only_end_ranges};
 
-/// The most that a request may read from the start and the end of a file without a validator. A reader of
-/// headers or trailers needs less, and an unknown downloader's first segment is rarely so short.
+/// The most that a request may read from the start and the end of a file without a validator.
 const MAX_END_RANGES_LENGTH: u64 = 1 << 20;
+/// The most of that from the start. It must be shorter than a cache's slice, of which 64 KiB to 1 MiB are
+/// usual: a cache that gets its first slice answers 200, and can report a later refusal only by a cut.
+const MAX_HEADER_LENGTH: u64 = 32 << 10;
 
 /// Why a request without a validator could produce a wrong file.
 #[derive(Clone, Copy)]
@@ -110,6 +112,7 @@ pub(super) fn is_end_read(request: &Request, client: Capabilities, ranges: &[Ran
     let length: u64 = ranges.iter().map(|range| range.end - range.start).sum();
     !client.contains(Capabilities::DOWNLOADS_SEGMENTS)
         && (1..=MAX_END_RANGES_LENGTH).contains(&length)
+        && (ranges.iter()).all(|range| range.start > 0 || range.end <= MAX_HEADER_LENGTH)
         && request.range.is_some_and(has_only_end_ranges)
 }
 

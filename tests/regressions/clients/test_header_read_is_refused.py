@@ -18,6 +18,7 @@ def test_header_read_is_refused(cluster):
         cluster.publish_files({"image.zip": create_content(1, 3 * MIB)})
     cluster.publish_files({"image.zip": content})
     command = ["curl", "-fsS", "--noproxy", "*", "--cacert", cluster.ca_certificate, "-o", output_path]
-    for byte_range, expected_bytes in ("0-511", content[:512]), ("0-1048575", content[:MIB]), ("-22", content[-22:]):
+    parts = {"0-511": content[:512], "0-32767": content[:32768], "-22": content[-22:], "-1048576": content[-MIB:]}
+    for byte_range, expected_bytes in parts.items():
         result = run_program(*command, "-r", byte_range, f"https://localhost:{cluster.edges[0]['port']}/image.zip")
         assert result.returncode == 0 and output_path.read_bytes() == expected_bytes, f"{byte_range}: {result.output}"

@@ -36,6 +36,6 @@ def test_wget_joins_recent_files_of_one_name():
         result = run_program(*command, "-P", output_directory, *urls)
         saved = (output_directory / "page.html").read_bytes()
     expected_code = 0 if IS_CONTROL or is_second_shorter else 8
-    assert result.returncode == expected_code and saved in PAGES.values(), (
-        f"wget exited {result.returncode} with {saved}"
-    )
+    first_page = PAGES["b/page.html" if is_second_shorter else "a/page.html"]
+    assert (result.returncode, saved) == (expected_code, first_page), result.output
+    assert ("ERROR 412" in result.output) == (expected_code == 8), result.output

@@ -94,11 +94,13 @@ fn python_detects_truncation() -> Result<()> {
         "r = requests.get(url, stream=True, headers={'user-agent': 'tool'}); copyfileobj(r.raw, file)",
     ]
     .map(|statements| {
+        let length_operator = if statements.contains("urlopen(") { "in" } else { "not in" };
         format!(
             "import os, requests, sys, urllib3\nfrom http.client import HTTPSConnection\n\
              from shutil import copyfileobj\nfrom urllib.request import Request, urlopen\n\
              url, file = sys.argv[1], open('data', 'wb')\n{statements}\n\
-             assert r.headers['Transfer-Encoding'] == 'chunked'\nfile.close()"
+             assert r.headers['Transfer-Encoding'] == 'chunked'\n\
+             assert 'Content-Length' {length_operator} r.headers\nfile.close()"
         )
     });
     check_scripts("/usr/bin/python3", "-c", &scripts)

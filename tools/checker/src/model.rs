@@ -202,11 +202,10 @@ pub fn get_last_modified(request: &Request, response: &Response) -> Option<u64> 
         })
 }
 
-/// Whether `request` reads at most 1 MiB from a file's start, which the resume guard allows. The
-/// workload sends no suffix range.
+/// Whether `request` reads at most the first 32 KiB of a file, which the resume guard allows. The
+/// workload sends no suffix range, and at most 8 ranges.
 fn is_header_read(request: &Request) -> bool {
-    let length: u64 = request.ranges.iter().map(|range| range.end).sum();
-    request.ranges.iter().all(|range| range.start == 0) && length <= 1 << 20
+    (request.ranges.iter()).all(|range| range.start == 0 && range.end <= 32 << 10)
 }
 
 /// The status for an existing path, apart from the resume guard. Dates are checked separately.

@@ -349,6 +349,13 @@ fn resume_guard_refuses_every_range_but_one_from_the_start() {
     assert_violations(create_range_read(0, 412), &[Integrity]);
     assert_violations(create_range_read(1, 206), &[Integrity]);
     assert_violations(create_range_read(1, 412), &[]);
+    let create_mixed_read = |start, status| {
+        let [read] = create_range_read(start, status);
+        [Event::PreviousRelease, read]
+    };
+    assert_violations(create_mixed_read(0, 206), &[]);
+    assert_violations(create_mixed_read(0, 412), &[]);
+    assert_violations(create_mixed_read(1, 206), &[Integrity]);
 }
 
 #[test]

@@ -31,10 +31,16 @@ impl TryFrom<ClientTable> for ClientOverride {
     type Error = anyhow::Error;
 
     fn try_from(table: ClientTable) -> anyhow::Result<Self> {
+        ensure!(
+            table.user_agent.as_deref() != Some(""),
+            "key `user_agent`: the value is empty; omit the key to match every request"
+        );
         let agent_prefix = table.user_agent.unwrap_or_default();
         ensure!(
-            !agent_prefix.contains('*') && agent_prefix.trim_start() == agent_prefix,
-            "key `user_agent`: {agent_prefix:?} must be the literal start of the field, such as \"pip/\""
+            !agent_prefix.contains(['*', '^'])
+                && agent_prefix.trim_start() == agent_prefix
+                && !agent_prefix.to_ascii_lowercase().starts_with("user-agent:"),
+            "key `user_agent`: {agent_prefix:?} must be the literal start of the field's value, such as \"pip/\""
         );
         ensure!(
             !table.values.is_empty(),

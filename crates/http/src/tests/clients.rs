@@ -19,10 +19,13 @@ fn ranges_at_the_ends_of_a_replaced_file_are_served() {
     let mut site = Site::new(&HttpConfig::default()).unwrap();
     for (range, user_agent, expected_status) in [
         ("0-1023", "curl/8", 206),
-        ("0-1048575", "curl/8", 206),
+        ("0-32767", "curl/8", 206),
+        ("-1048576", "curl/8", 206),
         ("-22", "curl/8", 206),
         ("0-3,-8", "curl/8", 206),
-        ("0-1048576", "curl/8", 412),
+        ("0-32768", "curl/8", 412),
+        ("-8,0-32768", "curl/8", 412),
+        ("0-0,-1048576", "curl/8", 412),
         ("-1048577", "curl/8", 412),
         ("0-3,10-20", "curl/8", 412),
         ("3145700-", "curl/8", 412),
@@ -134,6 +137,18 @@ fn invalid_client_tables_are_refused_with_their_cause() {
         (
             "{ user_agent = 'pip/*', verifies_ranges = true }",
             "literal start",
+        ),
+        (
+            "{ user_agent = '^pip/', verifies_ranges = true }",
+            "literal start",
+        ),
+        (
+            "{ user_agent = 'User-Agent: pip/', verifies_ranges = true }",
+            "literal start",
+        ),
+        (
+            "{ user_agent = '', verifies_ranges = true }",
+            "the value is empty",
         ),
         (&too_many_tables, "more than 1000"),
     ] {

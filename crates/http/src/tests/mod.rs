@@ -229,6 +229,10 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("Range: bytes=5-", 412),
         ("Range: bytes=0-4", 206),
         ("Range: bytes=-5", 206),
+        ("Range: bytes=1-4", 412),
+        ("Range: bytes=15-19", 412),
+        ("Range: bytes=0-4|User-Agent: rclone/v1.60", 412),
+        ("Range: bytes=-5|User-Agent: rclone/v1.60", 412),
         ("Range: bytes=0-9,10-19", 412),
         ("Range: bytes=20-", 412),
         ("Range: bytes=0-", 206),
@@ -408,20 +412,33 @@ fn whole_chunked_body_states_its_length() {
         assert_eq!(reply.get_field("Content-Range"), None);
         let reply = get(target, &["Accept-Encoding: identity", "Connection: close"]);
         assert_eq!(reply.get_field("Content-Range"), None);
-        let reply = get(
-            target,
-            &[
-                "User-Agent: Java/17",
+        let get_in_wget_order = |user_agent, connection| {
+            let fields = [
+                user_agent,
                 "Accept: */*",
                 "Accept-Encoding: identity",
-                "Connection: close",
-            ],
-        );
-        assert_eq!(reply.get_field("Connection"), Some("close"));
+                connection,
+            ];
+            get(target, &fields)
+        };
+        // Java never puts `Host` first, so this is wget.
+        let reply = get_in_wget_order("User-Agent: Java/17", "Connection: Keep-Alive");
+        assert_eq!(reply.get_field("Transfer-Encoding"), None);
         assert_eq!(
-            reply.get_field("Content-Range"),
-            Some(&*format!("bytes 0-{}/{length}", length - 1))
+            reply.get_field("Content-Length"),
+            Some(&*length.to_string())
         );
+        for reply in [
+            get_in_wget_order("User-Agent: Java/17", "Connection: close"),
+            get_in_wget_order("User-Agent: python-urllib3/1.26", "Connection: Keep-Alive"),
+        ] {
+            assert_eq!(reply.get_field("Connection"), Some("close"));
+            assert_eq!(reply.get_field("Transfer-Encoding"), Some("chunked"));
+            assert_eq!(
+                reply.get_field("Content-Range"),
+                Some(&*format!("bytes 0-{}/{length}", length - 1))
+            );
+        }
     }
     let reply = get(
         "/file",
@@ -643,12 +660,21 @@ proptest! {
         let field = format!("Range: bytes={specifiers}");
         let reply = get("/replaced", &[&field]);
         let has_only_end_ranges = specifiers.split(',').map(str::trim).all(|specifier| {
-            specifier.is_empty() || specifier.starts_with('-') || specifier.starts_with("0-")
+            specifier.is_empty() || specifier.starts_with('-') || (specifier.starts_with("0-") && specifier != "0-")
         });
-        prop_assert!(reply.status == 412 || reply.body.as_bytes() == CONTENT
-            || (reply.status == 206 && has_only_end_ranges)
-            || reply.get_field("Content-Range") == Some("bytes 0-0/20"));
-        prop_assert!(matches!(get("/file", &[&field]).status, 200 | 206 | 416));
+        let unguarded = get("/file", &[&field]);
+        prop_assert!(matches!(unguarded.status, 200 | 206 | 416));
+        let is_protected = |reply: &Reply| {
+            reply.status == 412 || reply.body.as_bytes() == CONTENT
+                || reply.get_field("Content-Range") == Some("bytes 0-0/20")
+        };
+        if has_only_end_ranges && unguarded.status != 416 {
+            prop_assert_eq!(reply.status, unguarded.status);
+            prop_assert_eq!(reply.get_field("Content-Range"), unguarded.get_field("Content-Range"));
+        } else {
+            prop_assert!(is_protected(&reply));
+        }
+        prop_assert!(is_protected(&get("/replaced", &[&field, "User-Agent: rclone/v1.60"])));
     }
 }
 

@@ -213,6 +213,7 @@ impl Attached {
             Phase::AwaitingLookup => Ok(WorkerAction::LookUpBlobs(vec![LookupRequest {
                 blob: self.descriptor.get_descriptor().get_blob(),
                 needs_content: false,
+                allows_remote_content: false,
             }])),
             Phase::Tagging(stream)
                 if emitted == queued

@@ -25,6 +25,8 @@ pub(super) const MAX_HOLDER_FRAME_COUNT: u8 = 16;
 pub(crate) struct LookupRequest {
     pub blob: BlobRef,
     pub needs_content: bool,
+    /// The response cannot start without the content, so a copy of another origin is read too.
+    pub allows_remote_content: bool,
 }
 
 /// The store's answer about one blob.
@@ -65,6 +67,7 @@ pub(super) fn add_pipelined_lookups(
             lookups.push(LookupRequest {
                 blob,
                 needs_content: true,
+                allows_remote_content: false,
             });
         }
     }

@@ -422,6 +422,7 @@ impl Established {
                     return Err(AdmissionError::NeedsLookup(LookupRequest {
                         blob,
                         needs_content,
+                        allows_remote_content: false,
                     }));
                 }
                 Some(lookup) if !lookup.is_present => return Err(Refusal::BlobUnavailable.into()),
@@ -600,6 +601,7 @@ fn add_manifest_type(
             let request = LookupRequest {
                 blob,
                 needs_content: true,
+                allows_remote_content: true,
             };
             let lookup = (lookups.iter().find(|lookup| lookup.blob == blob))
                 .ok_or(AdmissionError::NeedsLookup(request))?;

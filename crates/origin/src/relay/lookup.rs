@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use splitkey_store::{BlobStore, RemoteReader};
+use splitkey_store::{BlobRef, BlobStore, RemoteReader, Segment};
 use splitkey_tagging::Tagging;
 
 use super::engine::ConnectionKey;
@@ -35,18 +36,35 @@ pub struct RemoteLookup {
     reader: RemoteReader,
     key: ConnectionKey,
     results: Vec<Lookup>,
+    /// The blob whose content is to be read if the disk did not give it.
+    content_blob: Option<BlobRef>,
 }
 
 impl RemoteLookup {
     pub async fn run(mut self) -> LookupResults {
-        let absent = self.results.iter_mut().filter(|lookup| !lookup.is_present);
-        let reader = &self.reader;
-        let queries = Vec::from_iter(absent.map(|lookup| async move {
-            lookup.is_present = reader.contains(lookup.blob).await;
+        let (reader, content_blob) = (&self.reader, self.content_blob);
+        let queries = Vec::from_iter(self.results.iter_mut().map(|lookup| async move {
+            lookup.is_present = lookup.is_present || reader.contains(lookup.blob).await;
+            if lookup.is_present && lacks_content(lookup, content_blob) {
+                lookup.content = read_remote_blob(reader, lookup.blob).await;
+            }
         }));
         let _ = tokio::time::timeout(REMOTE_LOOKUP_TIMEOUT, join_all(queries)).await;
         LookupResults(vec![(self.key, self.results)])
     }
+}
+
+fn lacks_content(lookup: &Lookup, content_blob: Option<BlobRef>) -> bool {
+    content_blob == Some(lookup.blob) && lookup.content.is_none()
+}
+
+async fn read_remote_blob(reader: &RemoteReader, blob: BlobRef) -> Option<Bytes> {
+    let mut content = Vec::new();
+    for segment in Segment::list(blob) {
+        let fetched = reader.read_segment(segment).await?;
+        content.extend_from_slice(fetched.get_content(segment.range()));
+    }
+    Some(content.into())
 }
 
 impl LookupBatch {
@@ -58,6 +76,7 @@ impl LookupBatch {
                 |LookupRequest {
                      blob,
                      needs_content,
+                     ..
                  }| {
                     *needs_content &= index < MAX_LOADING_CONNECTIONS;
                     let content =
@@ -86,6 +105,7 @@ impl LookupBatch {
         let run_lookup = |LookupRequest {
                               blob,
                               needs_content,
+                              ..
                           }| {
             let content = needs_content.then(|| self.tagging.get_cache().load_blob(blob).ok());
             let content = content.flatten();
@@ -101,14 +121,20 @@ impl LookupBatch {
         };
         let (mut finished, mut remote_lookups) = (Vec::new(), Vec::new());
         for (key, requests, mut results) in self.lookups {
+            let content_blob = (requests.iter())
+                .find(|request| request.needs_content && request.allows_remote_content)
+                .map(|request| request.blob);
             results.extend(requests.into_iter().map(run_lookup));
+            let is_incomplete =
+                |lookup: &Lookup| !lookup.is_present || lacks_content(lookup, content_blob);
             match self.store.get_remote_reader() {
-                Some(reader) if results.iter().any(|lookup| !lookup.is_present) => {
+                Some(reader) if results.iter().any(is_incomplete) => {
                     let reader = reader.clone();
                     remote_lookups.push(RemoteLookup {
                         reader,
                         key,
                         results,
+                        content_blob,
                     });
                 }
                 _ => finished.push((key, results)),
