@@ -15,6 +15,7 @@ mod lease;
 mod metrics;
 pub mod node;
 mod operations;
+mod pin_locks;
 pub mod relay;
 pub mod restart_intent;
 mod saved_pins;

@@ -2,7 +2,8 @@
 //!
 //! Edges fill those responses from the successor, and may still do so after this process has sent its
 //! last tag and exited. So the pins last for `drain_timeout`. That of a blob that is taken down lasts
-//! only while a replaced process runs, which it shows by a shared lock on the file.
+//! only while a replaced process may read it. That process locks the whole file while it can still start
+//! responses (release 0.4.0 until it exits), and then [each blob](PinLocks) of a running one.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -11,7 +12,7 @@ use std::{
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::Mutex;
@@ -19,14 +20,23 @@ use splitkey_catalog::CatalogState;
 use splitkey_store::{BlobPin, BlobRef, BlobStore};
 use tokio::sync::watch;
 
+use crate::{pin_locks::PinLocks, relay::DRAIN_REQUEST_TIMEOUT};
+
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The locks of a replaced process.
+struct Handover {
+    started_at: Instant,
+    locked_file: File,
+    pin_locks: PinLocks,
+}
 
 pub struct SavedPins {
     store: BlobStore,
     path: PathBuf,
     drain_timeout: Duration,
-    /// Has a shared lock from the handover until this process exits. The mutex orders the writes.
-    written_file: Mutex<Option<File>>,
+    /// The mutex also orders the writes to the file.
+    handover: Mutex<Option<Handover>>,
     /// Each pin with its expiry.
     pins: Mutex<HashMap<BlobRef, (BlobPin, SystemTime)>>,
 }
@@ -43,7 +53,7 @@ impl SavedPins {
         });
         let pins = (entries.into_iter()).map(|(blob, expiry)| (blob, (store.pin(blob), expiry)));
         Arc::new(Self {
-            written_file: Mutex::default(),
+            handover: Mutex::default(),
             pins: Mutex::new(pins.collect()),
             store,
             path,
@@ -55,17 +65,41 @@ impl SavedPins {
     pub async fn expire_pins(self: Arc<Self>, states: watch::Receiver<Arc<CatalogState>>) {
         loop {
             tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
-            if self.pins.lock().is_empty() {
-                continue;
-            }
-            let path = self.path.clone();
-            let is_locked = move || File::open(path).is_ok_and(|file| file.try_lock().is_err());
-            let has_predecessor = tokio::task::spawn_blocking(is_locked).await.unwrap_or(true);
-            let (state, now) = (states.borrow().clone(), SystemTime::now());
-            self.pins.lock().retain(|blob, (_, expiry)| {
-                now < *expiry && (has_predecessor || !state.get_takedowns().contains(blob))
-            });
+            let (saved_pins, state) = (self.clone(), states.borrow().clone());
+            let _ = tokio::task::spawn_blocking(move || {
+                saved_pins.remove_expired_pins(&state);
+                if let Err(error) = saved_pins.lock_current_pins() {
+                    tracing::debug!(
+                        "cannot lock the pins in {}: {error}",
+                        saved_pins.path.display()
+                    );
+                }
+            })
+            .await;
         }
+    }
+
+    fn remove_expired_pins(&self, state: &CatalogState) {
+        let mut unread_blobs = self.list_blobs();
+        unread_blobs.retain(|blob| {
+            let is_locked = || PinLocks::open(&self.path)?.is_locked_elsewhere(*blob);
+            state.get_takedowns().contains(blob) && !is_locked().unwrap_or(false)
+        });
+        let now = SystemTime::now();
+        (self.pins.lock())
+            .retain(|blob, (_, expiry)| now < *expiry && !unread_blobs.contains(blob));
+    }
+
+    /// Narrows the lock of a replaced process to the blobs of its responses, once none can start.
+    fn lock_current_pins(&self) -> io::Result<()> {
+        if let Some(handover) = &mut *self.handover.lock()
+            && handover.started_at.elapsed() > DRAIN_REQUEST_TIMEOUT
+        {
+            let blobs = self.list_current_pins(&self.pins.lock());
+            handover.pin_locks.set_blobs(blobs)?;
+            handover.locked_file.unlock()?;
+        }
+        Ok(())
     }
 
     /// Also appends the pins to the file in the background, so that they survive a crash of this process.
@@ -74,7 +108,7 @@ impl SavedPins {
         let pins = (blobs.iter()).map(|&blob| (blob, (self.store.pin(blob), expiry)));
         self.pins.lock().extend(pins);
         tokio::task::spawn_blocking(move || {
-            let _guard = self.written_file.lock();
+            let _guard = self.handover.lock();
             let entries = Vec::from_iter(blobs.into_iter().map(|blob| (blob, expiry)));
             let file = (File::options().append(true).create(true).mode(0o600)).open(&self.path);
             if let Err(error) = file.and_then(|file| write_entries(&file, &entries)) {
@@ -87,19 +121,24 @@ impl SavedPins {
         self.pins.lock().keys().copied().collect()
     }
 
-    /// Adds the blobs that anything else has pinned, so a restored pin does not extend itself.
+    /// Lists the blobs that anything but `pins` has pinned, so a restored pin does not extend itself.
+    fn list_current_pins(&self, pins: &HashMap<BlobRef, (BlobPin, SystemTime)>) -> Vec<BlobRef> {
+        (self.store.list_pins().into_iter())
+            .filter(|(blob, pin_count)| *pin_count > usize::from(pins.contains_key(blob)))
+            .map(|(blob, _)| blob)
+            .collect()
+    }
+
     pub fn add_current_pins(&self) {
         let (mut pins, expiry) = (self.pins.lock(), SystemTime::now() + self.drain_timeout);
-        for (blob, pin_count) in self.store.list_pins() {
-            if pin_count > usize::from(pins.contains_key(&blob)) {
-                pins.insert(blob, (self.store.pin(blob), expiry));
-            }
+        for blob in self.list_current_pins(&pins) {
+            pins.insert(blob, (self.store.pin(blob), expiry));
         }
     }
 
     /// The successor reads the file at once, so it is not synced.
     pub fn write_file(&self) -> io::Result<()> {
-        let mut written_file = self.written_file.lock();
+        let mut handover = self.handover.lock();
         self.add_current_pins();
         let entries = Vec::from_iter(
             self.pins
@@ -110,7 +149,13 @@ impl SavedPins {
         let file = File::create(&self.path)?;
         file.set_permissions(Permissions::from_mode(0o600))?;
         write_entries(&file, &entries)?;
-        written_file.get_or_insert(file).lock_shared()
+        file.lock_shared()?;
+        *handover = Some(Handover {
+            started_at: Instant::now(),
+            locked_file: file,
+            pin_locks: PinLocks::open(&self.path)?,
+        });
+        Ok(())
     }
 }
 
