@@ -75,8 +75,6 @@ pub struct PrefetchReport {
 pub struct CopyCheck {
     /// A publish of one of these must upload it again.
     pub blobs_to_upload: Vec<BlobRef>,
-    /// Of the blobs that only lack the copies of voters that are catching up.
-    pub catching_up_count: u64,
 }
 
 /// Every `count`-th segment of `blob`, from segment `index`.

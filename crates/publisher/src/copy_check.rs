@@ -31,9 +31,7 @@ impl Planner<'_> {
                 (check.blobs_to_upload).extend(lost.filter(|blob| !takedowns.contains(blob)));
                 break;
             }
-            let part = reply?;
-            check.blobs_to_upload.extend(part.blobs_to_upload);
-            check.catching_up_count += part.catching_up_count;
+            check.blobs_to_upload.extend(reply?.blobs_to_upload);
         }
         Ok(check)
     }
@@ -42,13 +40,6 @@ impl Planner<'_> {
 impl Plan {
     /// Adds the files of `directories` that `check` has found to be short of copies.
     pub fn add_uploads(&mut self, check: CopyCheck, directories: &[SourceDirectory]) {
-        if check.catching_up_count > 0 {
-            print_diagnostic!(
-                "warning: {} unchanged files are on fewer than a majority of the origins until the \
-                 others have caught up; `splitkey status` shows their progress",
-                check.catching_up_count
-            );
-        }
         let mut blobs: HashSet<_> = check.blobs_to_upload.into_iter().collect();
         if blobs.is_empty() {
             return;

@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use splitkey_catalog::{CatalogState, Command};
+use splitkey_store::BlobRef;
 use tokio::time::{sleep, timeout};
 
-use super::{Replicator, replicator::ReplicatorState};
+use super::Replicator;
 
 const MIN_AUDIT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -24,9 +25,17 @@ async fn abort_abandoned_publications(replicator: &Replicator) {
     }
 }
 
-pub(super) fn read_fresh_state(inner: &ReplicatorState) -> anyhow::Result<CatalogState> {
-    let state = futures::executor::block_on(inner.catalog.read_barrier())?;
-    Ok(CatalogState::clone(&state))
+/// Also asks the peers which of `candidates`, or of all blobs, they hold. That follows the barrier, so it
+/// covers the responses that have started before the returned state.
+pub(super) fn prepare_deletion(
+    replicator: &Replicator,
+    candidates: Option<Vec<BlobRef>>,
+) -> anyhow::Result<CatalogState> {
+    futures::executor::block_on(async {
+        let state = replicator.0.catalog.read_barrier().await?;
+        replicator.query_holds(candidates).await;
+        Ok(CatalogState::clone(&state))
+    })
 }
 
 /// Also audits at once when disk space is short.
@@ -41,8 +50,12 @@ pub(super) async fn audit_periodically(replicator: Replicator) {
         let interval = replicator.0.config.audit_interval.max(MIN_AUDIT_INTERVAL);
         let _ = timeout(interval, wait_for_early_audit).await;
         let started_at = Instant::now();
-        let audit =
-            replicator.run_blocking(|inner| inner.inventory.run_audit(|| read_fresh_state(inner)));
+        let auditor = replicator.clone();
+        let audit = replicator.run_blocking(move |inner| {
+            inner
+                .inventory
+                .run_audit(|| prepare_deletion(&auditor, None))
+        });
         match audit.await {
             Ok(0) => {}
             Ok(deleted_count) => tracing::info!(deleted_count, "deleted unreferenced blobs"),

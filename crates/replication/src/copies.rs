@@ -17,7 +17,8 @@ const MAX_CONCURRENT_BATCHES: usize = 4;
 pub(super) const MAX_EXAMINATION_COUNT: usize = 8;
 /// A shorter batch waits for no other, since a response may depend on it.
 const LONG_BATCH_LENGTH: usize = 64;
-/// Once every blob has a holder, the remaining origins count as silent after this time.
+/// Once a majority has answered and every blob has a holder, the remaining origins count as silent after
+/// this time.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The origins' answers about one batch of blobs.
@@ -127,16 +128,24 @@ impl Replicator {
             .map(|member| &member.endpoint)
             .partition(|member| is_voter(&member.name) && !self.0.catalog.is_silent(&member.name));
         let is_durable = |count: &CopyCount| count.list_short_blobs(view).is_empty();
-        self.collect_replies(&voters, &mut count, is_durable).await;
+        self.collect_replies(view, &voters, &mut count, is_durable)
+            .await;
         // A learner may have the last copy, and a silent voter may have just returned.
         if !count.has_holder_of_each_blob() {
-            (self.collect_replies(&others, &mut count, CopyCount::has_holder_of_each_blob)).await;
+            (self.collect_replies(
+                view,
+                &others,
+                &mut count,
+                CopyCount::has_holder_of_each_blob,
+            ))
+            .await;
         }
         count
     }
 
     async fn collect_replies(
         &self,
+        view: &ClusterView,
         members: &[&Endpoint],
         count: &mut CopyCount,
         is_complete: impl Fn(&CopyCount) -> bool,
@@ -165,7 +174,9 @@ impl Replicator {
                 if is_complete(count) {
                     return;
                 }
-                if count.has_holder_of_each_blob() {
+                if view.is_quorum(|name| count.has_answered(name))
+                    && count.has_holder_of_each_blob()
+                {
                     deadline.get_or_insert(Instant::now() + REPLY_TIMEOUT);
                 }
             }

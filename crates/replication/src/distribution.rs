@@ -87,7 +87,11 @@ impl Replicator {
         futures::future::join_all(requests).await;
     }
 
-    async fn store_on_member(self, member: Endpoint, blobs: Arc<[BlobRef]>) -> anyhow::Result<()> {
+    pub(super) async fn store_on_member(
+        self,
+        member: Endpoint,
+        blobs: Arc<[BlobRef]>,
+    ) -> anyhow::Result<()> {
         let missing = if member.name == self.0.name {
             self.0
                 .disk_probe

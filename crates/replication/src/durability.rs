@@ -1,120 +1,139 @@
 //! Decides which published blobs a publish must upload again before it may be confirmed
 //! (journal/copy-counting.md).
 
-use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::StreamExt;
+use futures::{StreamExt, future::join_all};
 use rustc_hash::FxHashSet;
 use splitkey_admin_api::publishing::CopyCheck;
 use splitkey_catalog::ClusterView;
 use splitkey_store::BlobRef;
-use tokio::time::timeout;
-
-use super::{
-    Replicator, admin::RequestError, copies::CopyCount, inventory::iter_reserved_blobs,
-    peer_api::HasCaughtUp,
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
 };
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+use super::{Replicator, admin::RequestError, copies::CopyCount, inventory::iter_reserved_blobs};
 
-#[derive(Debug, PartialEq)]
-enum Verdict {
-    /// A majority had it at its confirmation, and the voters that answer do not contradict that.
-    Durable,
-    /// A majority will have it when the voters that are catching up have finished.
-    AwaitsCatchUp,
-    NeedsUpload,
+/// The checks that one credential runs at once. Each holds a list of up to all of the site's blobs.
+const MAX_CLIENT_CHECK_COUNT: usize = 8;
+/// A voter that is still fetching a blob after this time counts as able to store it.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Tells whether `blob` has a holder, and the silent voters could complete its majority.
+fn may_have_majority(blob: &BlobRef, count: &CopyCount, view: &ClusterView) -> bool {
+    count.has_holder(blob)
+        && view.is_quorum(|name| count.is_held_by(name, blob) || !count.has_answered(name))
 }
 
-/// Judges a blob that no majority has shown. `is_confirmed` is false if its copies may be what a failed
-/// upload has left. No count of the present copies can tell that while a voter is silent.
-fn judge_blob(
+/// Judges a blob that no majority has shown. It relies on silent voters only if the others cannot store a
+/// majority of copies, so that a removal is not refused. `is_confirmed` is false if its copies may be
+/// what a failed upload has left. No count of the present copies can tell that while a voter is silent.
+fn needs_upload(
     blob: &BlobRef,
     count: &CopyCount,
     view: &ClusterView,
     is_confirmed: bool,
-    catching_up: &BTreeSet<String>,
-) -> Verdict {
-    let may_hold = |name: &str| count.is_held_by(name, blob) || !count.has_answered(name);
-    if !is_confirmed || !count.has_holder(blob) {
-        Verdict::NeedsUpload
-    } else if view.is_quorum(may_hold) {
-        Verdict::Durable
-    } else if view.is_quorum(|name| may_hold(name) || catching_up.contains(name)) {
-        Verdict::AwaitsCatchUp
-    } else {
-        Verdict::NeedsUpload
-    }
+    unwritable_voters: &BTreeSet<String>,
+) -> bool {
+    let can_hold = |name: &str| {
+        count.is_held_by(name, blob)
+            || count.has_answered(name) && !unwritable_voters.contains(name)
+    };
+    !is_confirmed || !may_have_majority(blob, count, view) || view.is_quorum(can_hold)
 }
 
 impl Replicator {
+    /// Waits until the credential `name` may run another [`Self::check_copies`].
+    pub(super) async fn acquire_check_permit(&self, name: &Arc<str>) -> OwnedSemaphorePermit {
+        let permits = (self.0.check_permits.lock().entry(name.clone()))
+            .or_insert_with(|| Arc::new(Semaphore::new(MAX_CLIENT_CHECK_COUNT)))
+            .clone();
+        (permits.acquire_owned().await).expect("the semaphore is never closed")
+    }
+
     /// Counts the copies of `blobs`, which must be retained. Those to upload are recorded as
     /// unconfirmed before this returns, so no later check relies on what a failed upload leaves.
     pub(super) async fn check_copies(&self, blobs: &[BlobRef]) -> Result<CopyCheck, RequestError> {
-        let view = &self.get_cluster_view();
-        let (mut counts, mut shortages) = (self.count_copies(view, blobs), Vec::new());
-        while let Some(mut count) = counts.next().await {
-            count.blobs = count.list_short_blobs(view);
-            shortages.extend((!count.blobs.is_empty()).then_some(count));
-        }
-        let mut check = CopyCheck::default();
+        let view = self.get_cluster_view();
+        let shortages = self.find_shortages(&view, blobs).await?;
         if shortages.is_empty() {
-            return Ok(check);
+            return Ok(CopyCheck::default());
         }
-        let catching_up = self.list_members_catching_up(view).await;
+        let unwritable_voters = self.list_unwritable_voters(&view, &shortages).await;
+        // Those attempts may have added copies, or found one corrupt.
+        let short_blobs = Vec::from_iter(shortages.into_iter().flat_map(|count| count.blobs));
+        let shortages = self.find_shortages(&view, &short_blobs).await?;
         // A blob is recorded or reserved before it is uploaded, so the state is read after the stores.
         let state = self.0.catalog.read_barrier().await?;
-        let (view, judged_state) = (view.clone(), state.clone());
+        let judged_state = state.clone();
         let judge_blobs = self.run_blocking(move |_| {
             let mut unreserved =
                 FxHashSet::from_iter(shortages.iter().flat_map(|count| &count.blobs));
             for blob in iter_reserved_blobs(&judged_state) {
                 unreserved.remove(&blob);
             }
+            let mut blobs_to_upload = Vec::new();
             for count in &shortages {
-                for blob in &count.blobs {
+                blobs_to_upload.extend(count.blobs.iter().copied().filter(|blob| {
                     let is_confirmed =
                         unreserved.contains(blob) && !judged_state.is_unconfirmed(blob);
-                    match judge_blob(blob, count, &view, is_confirmed, &catching_up) {
-                        _ if judged_state.get_takedowns().contains(blob) => {}
-                        Verdict::Durable => {}
-                        Verdict::AwaitsCatchUp => check.catching_up_count += 1,
-                        Verdict::NeedsUpload => check.blobs_to_upload.push(*blob),
-                    }
-                }
+                    !judged_state.get_takedowns().contains(blob)
+                        && needs_upload(blob, count, &view, is_confirmed, &unwritable_voters)
+                }));
             }
-            check
+            blobs_to_upload
         });
-        let check = judge_blobs.await;
-        self.record_unconfirmed(&check.blobs_to_upload, &state)
-            .await?;
-        Ok(check)
+        let blobs_to_upload = judge_blobs.await;
+        self.record_unconfirmed(&blobs_to_upload, &state).await?;
+        Ok(CopyCheck { blobs_to_upload })
     }
 
-    /// Tells whether this origin has, at any time since its start, had all blobs that others have.
-    pub(super) fn has_caught_up(&self) -> bool {
-        self.0.progress.has_caught_up.load(Relaxed)
-    }
-
-    /// Includes the members that do not say, such as those of release 0.4.0.
-    async fn list_members_catching_up(&self, view: &ClusterView) -> BTreeSet<String> {
-        let mut queries = Vec::new();
-        for member in view.members.iter().map(|member| &member.endpoint) {
-            queries.push(async move {
-                let has_caught_up = if member.name == self.0.name {
-                    self.has_caught_up()
-                } else if self.0.catalog.is_silent(&member.name) {
-                    false
-                } else {
-                    let request = self.0.control_client.invoke(HasCaughtUp, member, &());
-                    let reply = timeout(QUERY_TIMEOUT, self.run_unless_silent(member, request));
-                    matches!(reply.await, Ok(Ok(Ok(true))))
-                };
-                (!has_caught_up).then(|| member.name.clone())
-            });
+    /// Returns the counts of those of `blobs` that no majority has shown. Fails unless one has answered.
+    async fn find_shortages(
+        &self,
+        view: &ClusterView,
+        blobs: &[BlobRef],
+    ) -> Result<Vec<CopyCount>, RequestError> {
+        let (mut counts, mut shortages) = (self.count_copies(view, blobs), Vec::new());
+        while let Some(mut count) = counts.next().await {
+            if !view.is_quorum(|name| count.has_answered(name)) {
+                let cause =
+                    "no majority of the voters has checked its copies of the unchanged files";
+                return Err(RequestError::Unavailable(cause.into()));
+            }
+            count.blobs = count.list_short_blobs(view);
+            shortages.extend((!count.blobs.is_empty()).then_some(count));
         }
-        let names = futures::future::join_all(queries).await;
-        names.into_iter().flatten().collect()
+        Ok(shortages)
+    }
+
+    /// Has each voter fetch the largest blob that it lacks and that would otherwise rely on a silent
+    /// voter. Returns those that fail to.
+    async fn list_unwritable_voters(
+        &self,
+        view: &ClusterView,
+        shortages: &[CopyCount],
+    ) -> BTreeSet<String> {
+        let mut attempts = Vec::new();
+        for voter in
+            (view.members.iter().filter(|member| member.is_voter)).map(|member| &member.endpoint)
+        {
+            let answers = (shortages.iter()).filter(|count| count.has_answered(&voter.name));
+            let blobs = answers.flat_map(|count| {
+                (count.blobs.iter()).filter(|blob| {
+                    !count.is_held_by(&voter.name, blob) && may_have_majority(blob, count, view)
+                })
+            });
+            if let Some(&blob) = blobs.max_by_key(|blob| blob.size) {
+                attempts.push(async move {
+                    let storing = self.clone().store_on_member(voter.clone(), [blob].into());
+                    let has_failed = matches!(timeout(STORE_TIMEOUT, storing).await, Ok(Err(_)));
+                    has_failed.then(|| voter.name.clone())
+                });
+            }
+        }
+        join_all(attempts).await.into_iter().flatten().collect()
     }
 }
 
@@ -122,21 +141,21 @@ impl Replicator {
 mod tests {
     use super::*;
 
-    /// Each character of `voters` is a voter that has the blob (`+`), lacks it (`-`), lacks it while it
-    /// catches up (`c`) or is silent (`?`). Returns `None` if a majority has shown the blob.
-    fn judge_voters(voters: &str, is_confirmed: bool) -> Option<Verdict> {
+    /// Each character of `voters` is a voter that has the blob (`+`), lacks it (`-`), lacks it and is full
+    /// (`f`) or is silent (`?`). Returns whether it needs an upload, or `None` if a majority has shown it.
+    fn judge_voters(voters: &str, is_confirmed: bool) -> Option<bool> {
         let blob = BlobRef::from_content(b"a");
-        let (mut count, mut catching_up) = (CopyCount::new(vec![blob]), BTreeSet::new());
+        let (mut count, mut full_voters) = (CopyCount::new(vec![blob]), BTreeSet::new());
         for (index, voter) in voters.char_indices().filter(|(_, voter)| *voter != '?') {
             count.add_reply(&index.to_string(), (voter != '+').then_some(blob));
-            catching_up.extend((voter == 'c').then(|| index.to_string()));
+            full_voters.extend((voter == 'f').then(|| index.to_string()));
         }
         let view = ClusterView {
             voter_sets: vec![(0..voters.len()).map(|index| index.to_string()).collect()],
             ..ClusterView::default()
         };
         (count.list_short_blobs(&view) == [blob])
-            .then(|| judge_blob(&blob, &count, &view, is_confirmed, &catching_up))
+            .then(|| needs_upload(&blob, &count, &view, is_confirmed, &full_voters))
     }
 
     #[test]
@@ -148,29 +167,25 @@ mod tests {
 
     #[test]
     fn a_blob_without_a_holder_or_a_possible_majority_is_uploaded() {
-        for voters in ["-", "--?", "cc?", "???", "+-", "+--", "++---", "+c---"] {
-            assert_eq!(
-                judge_voters(voters, true),
-                Some(Verdict::NeedsUpload),
-                "{voters}"
-            );
+        for voters in [
+            "-", "--?", "ff?", "???", "+-", "+--", "+ff", "++---", "+ff?f",
+        ] {
+            assert_eq!(judge_voters(voters, true), Some(true), "{voters}");
         }
     }
 
     #[test]
-    fn only_a_confirmed_blob_may_rely_on_other_voters() {
-        for (voters, expected) in [
-            ("+-?", Verdict::Durable),
-            ("+??--", Verdict::Durable),
-            ("+cc", Verdict::AwaitsCatchUp),
-            ("+c-", Verdict::AwaitsCatchUp),
-        ] {
-            assert_eq!(judge_voters(voters, true), Some(expected), "{voters}");
-            assert_eq!(
-                judge_voters(voters, false),
-                Some(Verdict::NeedsUpload),
-                "{voters}"
-            );
+    fn a_blob_is_uploaded_if_the_answering_voters_can_store_a_majority() {
+        for voters in ["+-?", "+??--", "++f-?"] {
+            assert_eq!(judge_voters(voters, true), Some(true), "{voters}");
+        }
+    }
+
+    #[test]
+    fn only_a_confirmed_blob_may_rely_on_silent_voters() {
+        for voters in ["+f?", "+??f-", "++ff?"] {
+            assert_eq!(judge_voters(voters, true), Some(false), "{voters}");
+            assert_eq!(judge_voters(voters, false), Some(true), "{voters}");
         }
     }
 }

@@ -16,6 +16,9 @@ pub(super) const PART_COUNT: u8 = 64;
 /// The result of [`Inventory::examine_store`] stays valid for this multiple of its duration.
 const EXAMINATION_VALIDITY_FACTOR: u32 = 10;
 
+/// Each batch takes one `stat` for each pack.
+const EXAMINATION_BATCH_LENGTH: usize = 1 << 18;
+
 pub(super) fn get_part(blob: BlobRef) -> u8 {
     blob.hash.0[0] % PART_COUNT
 }
@@ -33,7 +36,9 @@ pub(super) struct Inventory {
     deletion_lock: Mutex<()>,
     /// While an audit runs, the blobs that were reported present since it began.
     protected: Mutex<Option<FxHashSet<BlobRef>>>,
-    pub peer_holds: PeerHolds,
+    pub announced_holds: PeerHolds,
+    /// Apart from `announced_holds`, so that a delayed announcement cannot replace a later reply.
+    pub queried_holds: PeerHolds,
 }
 
 /// Stands for a blob in sets of millions, at 16 bytes instead of 40.
@@ -70,7 +75,8 @@ impl Inventory {
             examination_expiry: Mutex::new(Instant::now()),
             deletion_lock: Mutex::default(),
             protected: Mutex::default(),
-            peer_holds: PeerHolds::default(),
+            announced_holds: PeerHolds::default(),
+            queried_holds: PeerHolds::default(),
         }
     }
 
@@ -215,12 +221,18 @@ impl Inventory {
     }
 
     /// Returns the retained or reserved blobs of `state` that are not stored and that a pack could hold.
-    pub fn list_missing_small(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
-        let reserved = Vec::from_iter(iter_reserved_blobs(state).filter(is_small));
-        let retained = self.list_missing(state)?.into_iter().filter(is_small);
-        Ok(Vec::from_iter(
-            retained.chain(self.store.select_absent(reserved)),
-        ))
+    /// It examines each one, because [`Self::list_missing`] learns of an unreadable pack only later.
+    pub fn list_missing_small(&self, state: &CatalogState) -> Vec<BlobRef> {
+        let (mut missing, mut batch) = (Vec::new(), Vec::new());
+        state.visit_retained_blobs(&CatalogState::default(), |blob| {
+            batch.extend(Some(blob).filter(is_small));
+            if batch.len() == EXAMINATION_BATCH_LENGTH {
+                missing.extend(self.store.select_absent(std::mem::take(&mut batch)));
+            }
+        });
+        batch.extend(iter_reserved_blobs(state).filter(is_small));
+        missing.extend(self.store.select_absent(batch));
+        missing
     }
 
     /// An unreadable pack may hold taken-down content. But its failure may be transient, so it stays
@@ -233,7 +245,10 @@ impl Inventory {
         let Some(example) = unreadable_packs.first() else {
             return Ok(());
         };
-        if self.list_missing_small(state)?.is_empty() {
+        // The first condition avoids an examination of every blob at each attempt of a takedown.
+        if !self.list_missing(state)?.iter().any(is_small)
+            && self.list_missing_small(state).is_empty()
+        {
             self.store.remove_unreadable_packs(unreadable_packs);
         } else {
             tracing::error!(
@@ -284,8 +299,9 @@ impl Inventory {
     fn delete_unless_protected(&self, blob: BlobRef, state: &CatalogState) -> io::Result<bool> {
         // The lock is held during the removal.
         let guard = self.protected.lock();
+        let is_held = |holds: &PeerHolds| holds.is_held(blob, Instant::now());
         let result = match &*guard {
-            _ if self.peer_holds.is_held(blob, Instant::now()) => Ok(false),
+            _ if is_held(&self.announced_holds) || is_held(&self.queried_holds) => Ok(false),
             Some(protected) if !protected.contains(&blob) => self.store.remove(blob),
             _ => Ok(false),
         };

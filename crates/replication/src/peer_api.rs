@@ -60,14 +60,14 @@ impl Rpc for ExamineStore {
     type Reply = ();
 }
 
-/// Tells whether the origin has, at any time since its start, had all blobs that others have. Release
-/// 0.4.0 lacks it.
-pub(super) struct HasCaughtUp;
+/// Returns the blobs that the origin serves from other origins' copies, or only those among the given
+/// ones. Release 0.4.0 lacks it.
+pub(super) struct GetHolds;
 
-impl Rpc for HasCaughtUp {
-    const ROUTE: Route = declare_route("/origin/publishing/caught-up");
-    type Request = ();
-    type Reply = bool;
+impl Rpc for GetHolds {
+    const ROUTE: Route = declare_route("/origin/publishing/holds");
+    type Request = Option<Vec<BlobRef>>;
+    type Reply = FxHashSet<BlobRef>;
 }
 
 /// Names all blobs that the sender serves from other origins' copies. Release 0.4.0 lacks it.

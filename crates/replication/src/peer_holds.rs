@@ -1,23 +1,31 @@
 //! Keeps the other origins from deleting a blob that this one serves from their copies. Pins and leases
-//! are local, so each origin names to its peers the pinned and leased blobs that it lacks.
+//! are local, so an origin asks its peers before each deletion for the pinned and leased blobs that they
+//! lack. Each also announces those, for the times when it cannot answer.
 
 use std::{
     collections::HashMap,
+    io,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, BlobStore};
 use tokio::time::{sleep, timeout};
 
-use super::{Replicator, peer_api::HoldBlobs, replicator::ReplicatorState};
+use super::{
+    Replicator,
+    peer_api::{GetHolds, HoldBlobs},
+    replicator::ReplicatorState,
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The holds of an origin that has died or is cut off end after this time.
 const HOLD_DURATION: Duration = Duration::from_secs(15);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Hold {
     blobs: FxHashSet<BlobRef>,
@@ -40,22 +48,57 @@ impl PeerHolds {
     }
 }
 
+fn iter_pinned_or_leased(store: &BlobStore) -> impl Iterator<Item = BlobRef> {
+    let pinned = store.list_pins().into_iter().map(|(blob, _)| blob);
+    pinned.chain(store.list_leases().into_iter().map(|lease| lease.blob))
+}
+
+impl Replicator {
+    /// Returns those of `candidates`, or of all blobs, that this origin has pinned or leased and lacks.
+    pub(super) async fn list_holds(
+        &self,
+        candidates: Option<Vec<BlobRef>>,
+    ) -> io::Result<FxHashSet<BlobRef>> {
+        let listing = self.run_blocking(|ReplicatorState { store, .. }| {
+            let blobs = match candidates {
+                Some(blobs) => {
+                    Vec::from_iter(blobs.into_iter().filter(|blob| store.is_pinned(*blob)))
+                }
+                None => iter_pinned_or_leased(store).collect(),
+            };
+            store.select_absent(blobs).into_iter().collect()
+        });
+        self.0.disk_probe.run_unless_stalled(listing).await
+    }
+
+    /// Records each responsive peer's [`Self::list_holds`].
+    pub(super) async fn query_holds(&self, candidates: Option<Vec<BlobRef>>) {
+        let (peers, candidates) = (self.list_peers(), &candidates);
+        let peers = (peers.iter()).filter(|peer| !self.0.catalog.is_silent(&peer.name));
+        join_all(peers.map(|peer| async move {
+            let request = self.0.control_client.invoke(GetHolds, peer, candidates);
+            let reply = timeout(QUERY_TIMEOUT, self.run_unless_silent(peer, request));
+            if let Ok(Ok(Ok(blobs))) = reply.await {
+                let holds = &self.0.inventory.queried_holds;
+                holds.set_holds(peer.name.as_str().into(), blobs, Instant::now());
+            }
+        }))
+        .await;
+    }
+}
+
 /// A blob stops counting as missing when its generation expires, so those of `held` are kept.
 fn list_blobs_to_hold(inner: &ReplicatorState, held: &FxHashSet<BlobRef>) -> FxHashSet<BlobRef> {
-    let pinned = inner.store.list_pins().into_iter().map(|(blob, _)| blob);
-    let leased = inner
-        .store
-        .list_leases()
-        .into_iter()
-        .map(|lease| lease.blob);
-    (pinned.chain(leased))
+    iter_pinned_or_leased(&inner.store)
         .filter(|blob| held.contains(blob) || inner.inventory.is_known_missing(*blob))
         .filter(|blob| !inner.store.contains(*blob))
         .collect()
 }
 
 pub(super) async fn send_holds_periodically(replicator: Replicator) {
-    let (mut held, mut sent_at) = (Arc::new(FxHashSet::default()), Instant::now());
+    // The pins and leases of an earlier process may be on blobs that are no longer retained.
+    let restored = replicator.list_holds(None).await.unwrap_or_default();
+    let (mut held, mut sent_at) = (Arc::new(restored), Instant::now());
     loop {
         sleep(CHECK_INTERVAL).await;
         if held.is_empty() && !replicator.0.inventory.has_known_missing() {

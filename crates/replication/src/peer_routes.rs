@@ -13,7 +13,7 @@ impl Replicator {
     pub(super) fn create_peer_routes(&self) -> Routes {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
         let (examiner, loss_recorder, clock_reader) = (self.clone(), self.clone(), self.clone());
-        let (holder, progress_reader) = (self.clone(), self.clone());
+        let (holder, hold_reader) = (self.clone(), self.clone());
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_peer_pack(blobs)
         };
@@ -31,11 +31,12 @@ impl Replicator {
             .add_rpc(ReportMissingPart, async move |_, (generation, part)| {
                 Ok(voter_check::report_missing_part(&part_reporter, generation, part).await)
             })
-            .add_rpc(HasCaughtUp, async move |_, ()| {
-                Ok(progress_reader.has_caught_up())
+            .add_rpc(GetHolds, async move |_, candidates| {
+                let holds = hold_reader.list_holds(candidates).await;
+                Ok(holds.map_err(RequestError::Storage)?)
             })
             .add_rpc(HoldBlobs, async move |peer, blobs| {
-                let holds = &holder.0.inventory.peer_holds;
+                let holds = &holder.0.inventory.announced_holds;
                 holds.set_holds(peer.name, blobs, Instant::now());
                 Ok(())
             })

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    sync::{LazyLock, atomic::AtomicBool},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -31,8 +31,6 @@ pub(super) struct RepairProgress {
     /// With the time since which blobs have been missing.
     counts: Mutex<(CatchUpProgress, Option<Instant>)>,
     unrepaired: Mutex<UnrepairedBlobs>,
-    /// Some round of repair has left missing only blobs that every member lacks.
-    pub has_caught_up: AtomicBool,
 }
 
 fn sum_sizes(blobs: &[BlobRef]) -> u64 {

@@ -1,7 +1,7 @@
 //! Fetches the retained blobs that this origin lacks.
 
 use std::{
-    sync::{LazyLock, atomic::Ordering::Relaxed},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -104,9 +104,6 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
         let search = search_for_copies(&replicator, &remaining).await;
         if !search.may_find_copy {
             replicator.0.complete_generation.send_replace(generation);
-        }
-        if generation > 0 && search.lost.len() == remaining.len() {
-            progress.has_caught_up.store(true, Relaxed);
         }
         for blob in search.unavailable.difference(&reported_losses) {
             replicator.0.store.report_loss(*blob);

@@ -65,6 +65,8 @@ pub(super) struct ReplicatorState {
     pub examination_permits: Arc<Semaphore>,
     /// By the name of a credential.
     pub client_permits: Mutex<FxHashMap<Arc<str>, Arc<Semaphore>>>,
+    /// For checks of copies, by the name of a credential.
+    pub check_permits: Mutex<FxHashMap<Arc<str>, Arc<Semaphore>>>,
     /// Blobs being pulled. The token is cancelled when the transfer ends.
     pub transfers: Mutex<FxHashMap<BlobRef, CancellationToken>>,
     /// Ends the background tasks.
@@ -92,6 +94,7 @@ impl Replicator {
             disk_probe: DiskProbe::new(store.clone()),
             stopwatch: Mutex::default(),
             client_permits: Mutex::default(),
+            check_permits: Mutex::default(),
             inventory: Inventory::new(store.clone()),
             store,
             catalog,

@@ -8,7 +8,7 @@ use std::{
 use tokio::time::sleep;
 
 use super::{
-    Replicator, audit::read_fresh_state, unreadable_packs::delete_unreadable_packs_periodically,
+    Replicator, audit::prepare_deletion, unreadable_packs::delete_unreadable_packs_periodically,
 };
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -51,11 +51,11 @@ async fn delete_blobs_periodically(replicator: Replicator) {
         if pending.is_empty() {
             continue;
         }
-        let blobs = pending.clone();
-        let deletion = replicator.run_blocking(|inner| {
+        let (blobs, deleter) = (pending.clone(), replicator.clone());
+        let deletion = replicator.run_blocking(move |inner| {
             inner
                 .inventory
-                .delete_taken_down(blobs, || read_fresh_state(inner))
+                .delete_taken_down(blobs.clone(), || prepare_deletion(&deleter, Some(blobs)))
         });
         let result = deletion.await.and_then(|(remaining, result)| {
             pending = remaining;

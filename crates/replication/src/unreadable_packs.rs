@@ -1,7 +1,7 @@
 //! Deletes the packs whose table cannot be read, since they may hold taken-down content. The failure may
 //! be transient, so a pack stays while it may be needed as a copy of any other blob.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use tokio::time::sleep;
@@ -9,6 +9,8 @@ use tokio::time::sleep;
 use super::Replicator;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A check examines every small blob, so it waits this many times as long as that last took.
+const CHECK_PAUSE_FACTOR: u32 = 20;
 
 pub(super) async fn delete_unreadable_packs_periodically(replicator: Replicator) {
     loop {
@@ -30,9 +32,11 @@ async fn delete_unless_needed(replicator: &Replicator) -> anyhow::Result<()> {
     }
     // The state has every reservation of their blobs, because it is read later.
     let state = replicator.0.catalog.read_barrier().await?;
+    let started_at = Instant::now();
     let candidates =
         replicator.run_blocking(move |inner| inner.inventory.list_missing_small(&state));
-    let (candidates, view) = (candidates.await?, replicator.get_cluster_view());
+    let (candidates, view) = (candidates.await, replicator.get_cluster_view());
+    let pause = CHECK_PAUSE_FACTOR * started_at.elapsed();
     let counts = replicator.count_copies(&view, &candidates);
     let is_dispensable =
         counts.all(|count| std::future::ready(count.list_short_blobs(&view).is_empty()));
@@ -43,5 +47,6 @@ async fn delete_unless_needed(replicator: &Replicator) -> anyhow::Result<()> {
         });
         deletion.await?;
     }
+    sleep(pause).await;
     Ok(())
 }

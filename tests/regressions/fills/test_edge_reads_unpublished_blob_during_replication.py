@@ -10,6 +10,7 @@ Got: 200 with the content, because the pin of a transfer between origins counts 
 
 import os
 import subprocess
+from pathlib import Path
 
 import blake3
 import pytest
@@ -48,6 +49,9 @@ def test_edge_reads_unpublished_blob_during_replication():
 
         has_leaked = measure_wait_time(lambda: is_readable(files["advisory-0.txt"]), 25, 0.1) is not None
         require_condition(is_readable(b"hello\n"), "a published file is not readable")
+        packs = [path for origin in cluster.origins for path in Path(origin["data_directory"]).glob("blobs/packs/*")]
+        copy_count = sum(files["advisory-0.txt"] in path.read_bytes() for path in packs)
+        require_condition(copy_count > len(cluster.origins) // 2, f"the file was copied to only {copy_count} origins")
         require_condition(publish.poll() is None, "the publish is still uploading")
         publish.kill()
         require_condition(fetch_responses(cluster, ["/advisory-0.txt"])[0][0] == 404, "the file was never published")

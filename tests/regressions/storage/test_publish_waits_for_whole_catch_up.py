@@ -1,7 +1,8 @@
 """REP-11, PUB-22: publishing continues while origins catch up.
 
 Trigger: two of three origins return with empty disks, and `recover --accept-data-loss` runs. During their catch-up over a
-slow link, the surviving origin is paused for 5 s. A publish through it then adds one small file.
+slow link, the surviving origin is paused for 5 s. A publish through it then adds one small file to another
+archive, or with `--same-archive` beside the files that are being copied. Its source has only that file.
 Bug: the publish waits silently until the whole tree has been copied, because the interrupted round of repair reports every
 remaining blob as unrepaired until the next round ends. `--control` leaves the pause out.
 """
@@ -15,9 +16,10 @@ from pathlib import Path
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, require_condition
+from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content, write_files
 from regressions.support.disks import get_blob_path
+from regressions.support.shared_link import limit_link_rate
 from regressions.support.waiting import measure_wait_time
 
 
@@ -27,22 +29,16 @@ def test_publish_waits_for_whole_catch_up():
     with Cluster(3, 1) as cluster:
         source = cluster.directory / "source"
         write_files(source, files)
-        require_condition(cluster.run_command("publish", source).returncode == 0, "the first publish failed")
+        require_condition(
+            cluster.run_command("publish", source, "--prefix", "/large").returncode == 0, "the first publish failed"
+        )
         *replaced_origins, survivor = cluster.origins
         measure_wait_time(
             lambda: all(get_blob_path(survivor, content).exists() for content in files.values()), 30, interval=0.02
         )
         for origin in cluster.origins:
             cluster.kill_node(origin)
-        port = survivor["link_address"].rsplit(":", 1)[1]
-        for command in [
-            "ip link set lo mtu 1500",
-            "tc qdisc add dev lo root handle 1: htb",
-            "tc class add dev lo parent 1: classid 1:1 htb rate 25mbit quantum 60000",
-            "tc qdisc add dev lo parent 1:1 bfifo limit 200000",
-            f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1",
-        ]:
-            subprocess.run(command.split(), check=True)
+        limit_link_rate(survivor, "25mbit")
         for origin in replaced_origins:
             shutil.rmtree(origin["data_directory"])
             Path(origin["data_directory"]).mkdir()
@@ -59,9 +55,10 @@ def test_publish_waits_for_whole_catch_up():
             time.sleep(5)
             os.kill(pid, signal.SIGCONT)
         time.sleep(5)
+        source, prefix = cluster.directory / "addition", "/large" if "--same-archive" in ARGUMENTS else "/small"
         write_files(source, {"added": b"added"})
         try:
-            result = cluster.run_command("publish", source, timeout=35)
+            result = cluster.run_command("publish", source, "--prefix", prefix, timeout=35)
         except subprocess.TimeoutExpired:
             pytest.fail("the publish of one small file still ran after 35 s")
         assert result.returncode == 0, f"exit code {result.returncode} after {result.duration} s: {result.output!r}"

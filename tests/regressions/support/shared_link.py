@@ -3,10 +3,24 @@
 import contextlib
 import select
 import socket
+import subprocess
 import threading
 import time
 
 from regressions.support.tcp_proxies import TruncatingProxy
+
+
+def limit_link_rate(origin, rate):
+    """Limits all that `origin` sends from its link port to `rate`, in the syntax of tc."""
+    port = origin["link_address"].rsplit(":", 1)[1]
+    for command in [
+        "ip link set lo mtu 1500",
+        "tc qdisc add dev lo root handle 1: htb",
+        f"tc class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 60000",
+        "tc qdisc add dev lo parent 1:1 bfifo limit 200000",
+        f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1",
+    ]:
+        subprocess.run(command.split(), check=True)
 
 
 class SharedLink(TruncatingProxy):

@@ -45,5 +45,12 @@ def test_edge_renews_taken_down_lease_without_limit(cluster):
         if not path.exists():
             require_condition(IS_CONTROL or seconds > 50 * 60, f"the renewals kept the content for only {seconds} s")
             return
+
+    def is_deleted_despite_renewal():
+        """Without further renewals, the lease would end as idle."""
+        if not IS_CONTROL:
+            renew_lease(origin, edge, content)
+        return not path.exists()
+
     # The origin's timers notice the last step when it next wakes up.
-    assert wait_until(lambda: not path.exists(), 5), "the content is on the origin 90 minutes after the takedown"
+    assert wait_until(is_deleted_despite_renewal, 5, 0.2), "the content is on the origin 90 minutes after the takedown"

@@ -43,20 +43,31 @@ pub(super) async fn find_absent(context: Context, request: FindAbsent) -> Reply<
 }
 
 pub(super) async fn check_copies(context: Context, request: CheckCopies) -> Reply<CheckCopies> {
-    let (state, paths) = (context.read_state().await?, request.paths);
+    let permit = context
+        .replicator
+        .acquire_check_permit(&context.peer.name)
+        .await;
+    let (state, mut paths) = (context.read_state().await?, request.paths);
     let tree = state.get_tree_for_paths(request.generation, &paths, ReadDepth::NestedArchives)?;
     let list_blobs = context.replicator.run_blocking(move |_| {
+        // A repeated path would multiply the memory.
+        paths.sort_unstable();
+        paths.dedup();
         let children =
             (paths.iter()).flat_map(|path| tree.iter_children(path, b"").into_iter().flatten());
         let blobs = children.filter_map(|(_, entry)| entry.content.as_blob().copied());
-        Vec::from_iter(blobs.filter(|blob| !state.get_takedowns().contains(blob)))
+        let blobs = Vec::from_iter(blobs.filter(|blob| !state.get_takedowns().contains(blob)));
+        // The permit must outlast this thread's work even if the request is cancelled.
+        (blobs, permit)
     });
-    context.replicator.check_copies(&list_blobs.await).await
+    let (blobs, _permit) = list_blobs.await;
+    context.replicator.check_copies(&blobs).await
 }
 
 /// The request names no paths, so it must not cost more than a listing of this origin's store.
 pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<GetLostBlobs> {
     let replicator = &context.replicator;
+    let _permit = replicator.acquire_check_permit(&context.peer.name).await;
     context.read_state().await?;
     let _ = tokio::time::timeout(EXAMINATION_TIMEOUT, examine_store(replicator)).await;
     let missing = list_missing(replicator).await?;
