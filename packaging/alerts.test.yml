@@ -59,3 +59,50 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: Origins send 10% of the delivered bytes. }
+
+  - name: low space raises an alert, but a cache may fill most of its disk
+    interval: 1m
+    input_series:
+      - { series: 'splitkey_disk_available_bytes{instance="o",kind="blobs",directory="/blobs"}', values: 10x60 }
+      - { series: 'splitkey_disk_size_bytes{instance="o",kind="blobs",directory="/blobs"}', values: 100x60 }
+      - { series: 'splitkey_disk_available_bytes{instance="o",kind="catalog",directory="/catalog"}', values: 50x60 }
+      - { series: 'splitkey_disk_size_bytes{instance="o",kind="catalog",directory="/catalog"}', values: 100x60 }
+      - { series: 'splitkey_disk_available_bytes{instance="e",kind="cache",directory="/cache"}', values: 5x60 }
+      - { series: 'splitkey_disk_size_bytes{instance="e",kind="cache",directory="/cache"}', values: 100x60 }
+      - { series: splitkey_origin_low_space_edges, values: 0x30 2x30 }
+    alert_rule_test:
+      - alertname: SplitkeyOriginDiskLow
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: o, kind: blobs, directory: /blobs }
+            exp_annotations: { summary: /blobs on o has 10% free. }
+      - { alertname: SplitkeyEdgeDiskLow, eval_time: 30m, exp_alerts: [] }
+      - alertname: SplitkeyEdgeDiskLow
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: 2 edges have a nearly full cache disk; see `splitkey status`. }
+
+  - name: a stopped job and an unchanged archive raise different alerts
+    interval: 1m
+    input_series:
+      - { series: 'splitkey_origin_archive_publish_timestamp_seconds{archive="/fresh",instance="a"}', values: 0x60 }
+      - { series: 'splitkey_origin_archive_publish_timestamp_seconds{archive="/fresh",instance="lagging"}', values: -864000x60 }
+      - { series: 'splitkey_origin_archive_change_timestamp_seconds{archive="/fresh"}', values: 0x60 }
+      - { series: 'splitkey_origin_archive_publish_timestamp_seconds{archive="/stopped"}', values: -860400x60 }
+      - { series: 'splitkey_origin_archive_change_timestamp_seconds{archive="/stopped"}', values: -860400x60 }
+      - { series: 'splitkey_origin_archive_publish_timestamp_seconds{archive="/quiet"}', values: 0x60 }
+      - { series: 'splitkey_origin_archive_change_timestamp_seconds{archive="/quiet"}', values: -860400x60 }
+      - { series: 'splitkey_origin_archive_publish_timestamp_seconds{archive="/frozen"}', values: -8640000x60 }
+      - { series: 'splitkey_origin_archive_change_timestamp_seconds{archive="/frozen"}', values: -8640000x60 }
+    alert_rule_test:
+      - alertname: SplitkeyArchiveNotPublished
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { severity: warning, archive: /stopped }
+            exp_annotations: { summary: No publish of /stopped has succeeded for 10d 0h 0m 0s. }
+      - alertname: SplitkeyArchiveUnchanged
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { severity: warning, archive: /quiet }
+            exp_annotations: { summary: "The job of /quiet runs, but has found no change for 10d 0h 0m 0s." }

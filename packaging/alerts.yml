@@ -98,6 +98,35 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} cannot repair {{ $value }} blobs." }
 
+      - alert: SplitkeyOriginDiskLow
+        expr: splitkey_disk_available_bytes{kind!="cache"} / splitkey_disk_size_bytes < 0.15
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.directory }} on {{ $labels.instance }} has {{ $value | humanizePercentage }} free." }
+
+      # A cache is meant to fill its disk. The origins' count includes edges that Prometheus cannot reach.
+      - alert: SplitkeyEdgeDiskLow
+        expr: max(splitkey_origin_low_space_edges) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} edges have a nearly full cache disk; see `splitkey status`." }
+
+      - record: splitkey:archive_publish_age:seconds
+        expr: time() - max by (archive) (splitkey_origin_archive_publish_timestamp_seconds)
+
+      # Set the 2 days to a few intervals of your jobs. After 30 days, an archive counts as frozen.
+      - alert: SplitkeyArchiveNotPublished
+        expr: splitkey:archive_publish_age:seconds > 2 * 86400 < 30 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "No publish of {{ $labels.archive }} has succeeded for {{ $value | humanizeDuration }}." }
+
+      - alert: SplitkeyArchiveUnchanged
+        expr: time() - max by (archive) (splitkey_origin_archive_change_timestamp_seconds) > 7 * 86400 and splitkey:archive_publish_age:seconds <= 2 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The job of {{ $labels.archive }} runs, but has found no change for {{ $value | humanizeDuration }}." }
+
       - alert: SplitkeyEdgeDiskDown
         expr: splitkey_edge_cache_disk_up == 0
         for: 5m

@@ -19,6 +19,7 @@ pub mod roster;
 pub mod rules;
 pub mod settings;
 pub mod status;
+pub mod storage;
 pub mod summary;
 pub mod traffic;
 pub mod view;

@@ -27,6 +27,7 @@ use crate::{
     problems::{Problem, ProblemKind, Severity, find_edge_problem, list_problems},
     report::{EdgeStatistics, GetReport, OriginReport},
     roster::{Roster, UnconnectedEdge, fetch_roster},
+    storage::{ArchiveAge, DiskStatus, GetStorage, StorageReport},
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -53,6 +54,8 @@ pub struct SiteStatus {
     /// The newest that a reachable origin has, with or without a quorum.
     pub latest_generation: Option<GenerationStatus>,
     pub held_prefixes: Vec<String>,
+    /// Parents first. Empty while every reachable origin runs release 0.4.0.
+    pub archives: Vec<ArchiveAge>,
     pub lost_files: LostFiles,
     pub recent_requests: RequestCounts,
     /// The most serious first.
@@ -201,6 +204,8 @@ pub struct OriginStatus {
     pub catch_up: Option<CatchUpProgress>,
     pub unrepaired_blobs: Option<usize>,
     pub recent_requests: Option<RequestCounts>,
+    /// Empty if the origin is unreachable or runs release 0.4.0.
+    pub disks: Vec<DiskStatus>,
     /// Why the blob store is unusable.
     pub disk_fault: Option<String>,
 }
@@ -242,6 +247,8 @@ pub struct EdgeStatus {
     pub sent_bytes_per_second: u64,
     pub cache_hit_ratio: Option<f64>,
     pub cache_used_bytes: u64,
+    /// Empty if the edge has not recently announced any.
+    pub disks: Vec<DiskStatus>,
     /// Connections that the edge refused without asking an origin.
     pub refused_connections: u64,
     pub recent_refusals: EdgeRefusals,
@@ -264,6 +271,8 @@ pub struct Reply {
     pub latest_requests: Option<RequestSample>,
     pub disk_fault: Option<String>,
     pub standing: ClusterStanding,
+    /// `None` if the origin is unreachable or runs release 0.4.0.
+    pub storage: Option<StorageReport>,
 }
 
 /// Asks `origins`, and any further members that they name, for their reports.
@@ -271,7 +280,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
     // Heartbeat ages are as of the replies, which a silent origin does not delay.
     let time = SystemTime::now();
     let fetch_report = |origin: Endpoint| async move {
-        let (report, evidence, health, history, latest_requests, disk_fault, standing) = tokio::join!(
+        let (report, evidence, health, history, latest_requests, disk_fault, standing, storage) = tokio::join!(
             timeout(REPORT_TIMEOUT, client.invoke(GetReport, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetEvidence, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetHealth, &origin, &())),
@@ -285,6 +294,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 REPORT_TIMEOUT,
                 client.invoke(GetClusterStanding, &origin, &())
             ),
+            timeout(REPORT_TIMEOUT, client.invoke(GetStorage, &origin, &())),
         );
         let report = match report {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -299,6 +309,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             latest_requests: latest_requests.ok().and_then(Result::ok),
             disk_fault: disk_fault.ok().and_then(Result::ok).flatten(),
             standing: standing.ok().and_then(Result::ok).unwrap_or_default(),
+            storage: storage.ok().and_then(Result::ok),
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
     };
@@ -364,6 +375,9 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
             statistics: statistics.get(name).map_or(&[], Vec::as_slice),
             evidence: evidence.get(name).unwrap_or(&no_evidence),
             refusals: refusals.get(name).copied().unwrap_or_default(),
+            disks: (replies.iter())
+                .find_map(|reply| reply.storage.as_ref()?.edge_disks.get(*name))
+                .map_or(&[], Vec::as_slice),
         })
         .collect();
     sources.sort_by_key(|edge| &edge.heartbeat.region);
@@ -400,6 +414,13 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
             )
         })
         .map(|(_, health)| health);
+    let newest_storage = (replies.iter())
+        .filter_map(|reply| Some((reply.report.as_ref().ok()?, reply.storage.as_ref()?)))
+        .max_by_key(|(report, storage)| {
+            let times = storage.archives.iter().map(|archive| archive.published_at);
+            let catalog = report.catalog.as_ref().ok();
+            (catalog.map(|catalog| catalog.generation), times.max())
+        });
     let mut history = RateHistory::default();
     for reply in replies {
         history.merge_copy(&reply.history);
@@ -431,6 +452,7 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         latest_requests: (replies.iter().filter(|reply| reply.report.is_ok()))
             .map(|reply| reply.latest_requests.clone())
             .collect(),
+        archives: newest_storage.map_or(Vec::new(), |(_, storage)| storage.archives.clone()),
         lost_files: find_lost_files(replies).unwrap_or_default(),
         recent_requests: iterate_health().map(|health| &health.recent_requests).sum(),
         problems: Vec::new(),
@@ -515,6 +537,7 @@ fn describe_origin(reply: &Reply, history: &RateHistory) -> OriginStatus {
         unrepaired_blobs: health.map(|health| health.unrepaired.count),
         recent_requests: health.map(|health| health.recent_requests.clone()),
         disk_fault: reply.disk_fault.clone(),
+        disks: (reply.storage.as_ref()).map_or(Vec::new(), |storage| storage.disks.clone()),
         version: report.map(|report| report.version.clone()),
         sent_bytes_per_second: report.map_or(0.0, |report| report.rates.sent_bytes_per_second),
         counters: sum_counters(result.iter().flat_map(|report| &report.edge_statistics)),
@@ -540,6 +563,7 @@ struct EdgeSources<'a> {
     statistics: &'a [&'a EdgeStatistics],
     evidence: &'a EdgeEvidence,
     refusals: EdgeRefusals,
+    disks: &'a [DiskStatus],
 }
 
 fn describe_region(
@@ -618,6 +642,7 @@ fn describe_edge(sources: &EdgeSources, time: SystemTime, is_fleet_unknown: bool
         sent_bytes_per_second: edge.sent_bytes_per_second,
         cache_hit_ratio: compute_hit_ratio([edge]),
         cache_used_bytes: edge.load.cache_used_bytes,
+        disks: sources.disks.to_vec(),
         refused_connections: edge.load.refused_connection_count,
         counters: sum_counters(sources.statistics.iter().copied()),
     }

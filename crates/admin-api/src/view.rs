@@ -15,6 +15,7 @@ use crate::{
         Counters, Deliveries, EdgeStatus, ORIGIN_SHARE_LIMIT, OriginStatus, RegionStatus,
         SiteStatus,
     },
+    storage::{create_disk_cell, create_fullest_disk_cell},
 };
 
 const MAX_LISTED_VERSION_COUNT: usize = 3;
@@ -34,11 +35,11 @@ pub struct Cell {
 /// Each cell with its column's heading.
 pub type Row = Vec<(&'static str, Cell)>;
 
-fn create_cell(value: impl ToString) -> Cell {
+pub(crate) fn create_cell(value: impl ToString) -> Cell {
     create_checked_cell(value, false)
 }
 
-fn create_checked_cell(value: impl ToString, is_problem: bool) -> Cell {
+pub(crate) fn create_checked_cell(value: impl ToString, is_problem: bool) -> Cell {
     Cell {
         text: value.to_string(),
         is_problem,
@@ -262,6 +263,8 @@ impl OriginStatus {
                     }
                 }))),
             ),
+            ("Blobs free", create_disk_cell(&self.disks, "blobs")),
+            ("Catalog free", create_disk_cell(&self.disks, "catalog")),
             ("Address", create_cell(&self.endpoint.address)),
         ]
     }
@@ -370,6 +373,7 @@ impl EdgeStatus {
         row.extend([
             ("Hit ratio", create_cell(format_ratio(self.cache_hit_ratio))),
             ("Cached", create_cell(ByteSize(self.cache_used_bytes))),
+            ("Free", create_fullest_disk_cell(&self.disks)),
             ("Mode mix", create_cell(format_mode_mix(counters))),
             ("Refusals", create_cell(self.recent_refusals.get_total())),
             (

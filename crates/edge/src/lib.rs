@@ -6,6 +6,7 @@ mod client_counts;
 pub mod config;
 pub mod control;
 mod digest;
+mod disk_space;
 pub mod distance;
 pub mod fill;
 mod lease;

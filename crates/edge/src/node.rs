@@ -148,6 +148,8 @@ impl EdgeNode {
                     ..relay.get_load()
                 }
             });
+        let origins = node.control.subscribe_origins();
+        crate::disk_space::start_announcements(config, client.clone(), origins)?;
         splitkey_link::spawn_supervised(crate::blocks::follow_blocks(
             node.relay.clone(),
             client.clone(),

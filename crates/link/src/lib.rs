@@ -12,6 +12,7 @@ mod cluster_identity;
 mod credentials;
 mod descriptor;
 pub mod digest;
+pub mod disk_space;
 pub mod fill;
 pub mod fleet;
 pub mod frame;

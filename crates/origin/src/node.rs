@@ -238,6 +238,7 @@ impl OriginNode {
             drain_signal.clone(),
         ))
         .merge(reporter.start()?)
+        .merge(operations::start_storage_reports(config, &catalog)?)
         .merge(access_log.statistics.start(&catalog))
         .merge(admission.accept_predecessors(name.clone()))
         .merge(successor::create_routes(

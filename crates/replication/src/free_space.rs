@@ -4,6 +4,7 @@ use std::{io, sync::Arc};
 
 use bytesize::ByteSize;
 use parking_lot::Mutex;
+use splitkey_link::disk_space::DiskSpace;
 use splitkey_store::BlobStore;
 use tokio::sync::Notify;
 
@@ -11,6 +12,11 @@ use tokio::sync::Notify;
 const MAX_RESERVE_DIVISOR: u64 = 10;
 /// Below this, a failure to write the log is taken to be a full disk.
 const FULL_DISK_SIZE: ByteSize = ByteSize::mib(1);
+
+/// Returns the space that blobs leave free on a file system of `size_bytes`.
+pub fn compute_reserve(min_free_space: ByteSize, size_bytes: u64) -> ByteSize {
+    min_free_space.min(ByteSize(size_bytes / MAX_RESERVE_DIVISOR))
+}
 
 pub(super) struct FreeSpace {
     store: BlobStore,
@@ -57,11 +63,9 @@ impl FreeSpace {
 
     /// Returns the available bytes and the reserve.
     fn measure_space(&self) -> io::Result<(ByteSize, ByteSize)> {
-        let statistics = rustix::fs::statvfs(self.store.get_directory())?;
-        let [available, total] = [statistics.f_bavail, statistics.f_blocks]
-            .map(|count| count.saturating_mul(statistics.f_frsize));
-        let reserve = self.reserve.min(ByteSize(total / MAX_RESERVE_DIVISOR));
-        Ok((ByteSize(available), reserve))
+        let space = DiskSpace::measure(self.store.get_directory())?;
+        let reserve = compute_reserve(self.reserve, space.size_bytes);
+        Ok((ByteSize(space.available_bytes), reserve))
     }
 
     /// Fails with `StorageFull` unless `size` bytes and all reservations leave the reserve free. Blocks.

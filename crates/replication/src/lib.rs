@@ -35,6 +35,7 @@ use std::time::Duration;
 
 pub use admin::create_routes;
 use bytesize::ByteSize;
+pub use free_space::compute_reserve;
 pub use replicator::Replicator;
 use serde::{Deserialize, Serialize};
 

@@ -8,6 +8,7 @@ mod handover;
 mod monitoring;
 mod restarts;
 mod status;
+mod storage;
 mod trace;
 mod upgrade;
 

@@ -96,6 +96,10 @@ fn every_metric_is_documented_and_every_alert_and_panel_has_its_metrics() -> Res
         (cluster.read_metrics())
             .is_ok_and(|metrics| metrics.sum("splitkey_origin_edge_responses_total") > 0.0)
     })?;
+    wait_until("the origin has exported the archive's age", || {
+        let name = "splitkey_origin_archive_publish_timestamp_seconds";
+        (cluster.read_metrics()).is_ok_and(|metrics| metrics.sum(name) > 0.0)
+    })?;
     let metrics = cluster.read_metrics()?;
     assert_eq!(metrics.sum("splitkey_ready"), 2.0);
     let names: Vec<_> = metrics

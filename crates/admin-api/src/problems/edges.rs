@@ -9,6 +9,7 @@ use crate::{
     evidence::DnsState,
     format::{format_count, format_relative_time},
     status::{EdgeStatus, RegionStatus, SiteStatus},
+    storage::describe_low_space,
 };
 
 pub(super) fn list_problems(status: &SiteStatus) -> impl Iterator<Item = Problem> {
@@ -98,6 +99,7 @@ fn list_edge_problems(edge: &EdgeStatus, now: SystemTime) -> Vec<(ProblemKind, S
         let message = "clients have reported corrupt records";
         problems.push((ProblemKind::MacFailures, message.into()));
     }
+    problems.extend(describe_low_space(&edge.disks).map(|text| (ProblemKind::LowCacheSpace, text)));
     problems
 }
 

@@ -116,6 +116,7 @@ pub enum ProblemKind {
     RegionDown,
     CertificateExpires,
     LostOldFiles,
+    LowDiskSpace,
     CatchingUp,
     MissingBlobs,
     CutsDownloads,
@@ -123,6 +124,7 @@ pub enum ProblemKind {
     OutOfDns,
     RefusesConnections,
     MacFailures,
+    LowCacheSpace,
     OriginShare,
 }
 
@@ -205,6 +207,16 @@ impl ProblemKind {
                 Warning,
                 "No current path is affected, but a rollback to those generations would lack them.",
                 "Start any origin that is down. Otherwise this ends when the generations expire.",
+            ),
+            Self::LowDiskSpace => (
+                Warning,
+                "Once only `publishing.min_free_space` is left, this origin stores no new file. Publishes fail if a majority cannot.",
+                "Enlarge the disk, withdraw content, or shorten the retention.",
+            ),
+            Self::LowCacheSpace => (
+                Warning,
+                "On a full disk the edge cannot cache new files, and fills them again for later clients.",
+                "Free space on the edge, or lower `cache.disk_size` or the `size` in `cache.extra_disks`.",
             ),
             Self::CatchingUp => (
                 Warning,

@@ -9,6 +9,7 @@ use crate::{
     format::{format_count, format_duration, format_progress, format_relative_time},
     health::CatchUpProgress,
     status::{OriginStatus, SiteStatus},
+    storage::describe_low_space,
 };
 
 pub const CERTIFICATE_WARNING_TIME: Duration = Duration::from_hours(14 * 24);
@@ -27,6 +28,8 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
             let affects_clients = kind == ProblemKind::DiskFault && has_no_usable_disk;
             Problem::new(kind, name, message).with_severity_if(affects_clients, Severity::Degraded)
         }));
+        let low_space = describe_low_space(&origin.disks);
+        problems.extend(low_space.map(|text| Problem::new(ProblemKind::LowDiskSpace, name, text)));
         for certificate in &origin.certificates {
             let (kind, verb) = match certificate.expires_at {
                 time if time <= status.time => (ProblemKind::CertificateExpired, "expired"),

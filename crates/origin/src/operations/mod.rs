@@ -9,6 +9,7 @@ mod requests;
 mod revocation;
 mod settings;
 mod steering;
+mod storage;
 mod traffic;
 mod window;
 
@@ -24,6 +25,7 @@ pub(crate) use self::{
     renewal::create_renewal_routes,
     report::Reporter,
     revocation::{Revocations, check_revocation, require_revocation_list},
+    storage::start_storage_reports,
 };
 
 pub(crate) fn create_routes(catalog: Catalog, replicator: Replicator) -> Routes {

@@ -121,7 +121,7 @@ fn render_page(status: &SiteStatus, traffic: &TrafficReport, region: Option<&str
                         "Requests, Refusals, Cut and Handshake cover the last minute; a client's abort counts as a cut. "
                         "Released is what the origins have let edges send since they started. "
                         "Demand is the part of an origin's capacity that its downloads need. "
-                        "Throughput, Hit ratio, Cached and an edge's Version are the edges' own claims."
+                        "Throughput, Hit ratio, Cached, Free and an edge's Version are the edges' own claims."
                     }
                 }
             }
@@ -208,6 +208,13 @@ fn render_overview(status: &SiteStatus) -> Markup {
         section #origins {
             h2 { "Origins" }
             (render_table(status.origins.iter().map(OriginStatus::create_row)))
+        }
+        @if !status.archives.is_empty() {
+            section #archives {
+                h2 { "Archives" }
+                (render_table(status.list_archive_rows().into_iter()))
+                @if let Some(note) = status.describe_unlisted_archives() { p { (render_code_spans(&note)) } }
+            }
         }
         section #regions {
             h2 { "Regions" }

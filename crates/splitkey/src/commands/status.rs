@@ -63,6 +63,8 @@ fn format_status(status: &SiteStatus) -> String {
                 .map(OriginStatus::create_row)
                 .collect(),
         ),
+        format_rows(status.list_archive_rows())
+            + &(status.describe_unlisted_archives()).map_or(String::new(), |note| note + "\n"),
         format_rows(
             status
                 .regions

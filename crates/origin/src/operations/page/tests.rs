@@ -142,6 +142,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
         Reply {
             latest_requests: None,
             disk_fault: None,
+            storage: Default::default(),
             standing: Default::default(),
             origin: create_endpoint(index),
             health: Some(HealthReport::default()),

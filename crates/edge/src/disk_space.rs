@@ -1,0 +1,48 @@
+//! Tells the origins how much space the cache's disks have left. Only the status depends on it.
+
+use std::{io, time::Duration};
+
+use futures::future::join_all;
+use splitkey_link::{
+    Endpoint,
+    disk_space::{AnnounceDiskSpace, DiskSpaceSampler},
+    rpc,
+};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::config::EdgeConfig;
+
+/// The interval doubles within this range, so that a new edge shows its disks soon.
+const MIN_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_INTERVAL: Duration = Duration::from_secs(15);
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub fn start_announcements(
+    config: &EdgeConfig,
+    client: rpc::Client,
+    origins: watch::Receiver<Vec<Endpoint>>,
+) -> io::Result<()> {
+    let extra_directories = (config.cache.extra_disks.iter()).map(|disk| disk.directory.clone());
+    let samplers = std::iter::once(config.data_directory.join("cache"))
+        .chain(extra_directories)
+        .map(|directory| DiskSpaceSampler::start("cache", directory))
+        .collect::<io::Result<Vec<_>>>()?;
+    splitkey_link::spawn_supervised(async move {
+        let mut interval = MIN_INTERVAL;
+        loop {
+            sleep(interval).await;
+            interval = MAX_INTERVAL.min(2 * interval);
+            let disks = Vec::from_iter(samplers.iter().map(DiskSpaceSampler::get_space));
+            let origins = origins.borrow().clone();
+            let calls = origins.iter().map(|origin| {
+                let call = client.invoke(AnnounceDiskSpace, origin, &disks);
+                timeout(ANNOUNCEMENT_TIMEOUT, call)
+            });
+            join_all(calls).await;
+        }
+    });
+    Ok(())
+}

@@ -1,0 +1,161 @@
+//! Reports and exports the free space of this origin and of the edges, and the archives' ages.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use bytesize::ByteSize;
+use http::StatusCode;
+use parking_lot::Mutex;
+use prometheus::{register_int_gauge, register_int_gauge_vec};
+use splitkey_admin_api::storage::{DiskStatus, GetStorage, StorageReport, list_archive_ages};
+use splitkey_catalog::Catalog;
+use splitkey_link::{
+    disk_space::{AnnounceDiskSpace, DiskSpace, DiskSpaceSampler, MAX_SAMPLE_AGE},
+    rpc::Routes,
+};
+use splitkey_replication::compute_reserve;
+
+use crate::{cluster_guard::require_expected_cluster, config::OriginConfig};
+
+const EXPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds the series. The shallowest archives get them, so one publisher's nested archives displace
+/// no other's top-level one.
+const MAX_EXPORTED_ARCHIVE_COUNT: usize = 500;
+/// The cache in the data directory, and the most `cache.extra_disks`.
+const MAX_EDGE_DISK_COUNT: usize = 65;
+/// A cache is meant to fill its disk, so space is low only under both 1% and this.
+const MIN_EDGE_SPACE: u64 = 1 << 30;
+
+struct Announcement {
+    time: Instant,
+    disks: Vec<Option<DiskSpace>>,
+}
+
+struct Storage {
+    catalog: Catalog,
+    samplers: Vec<(&'static str, DiskSpaceSampler)>,
+    min_free_space: ByteSize,
+    announcements: Mutex<BTreeMap<Arc<str>, Announcement>>,
+}
+
+/// Starts exporting on the current tokio runtime.
+pub fn start_storage_reports(config: &OriginConfig, catalog: &Catalog) -> anyhow::Result<Routes> {
+    let start_sampler = |kind| {
+        DiskSpaceSampler::start(kind, config.data_directory.join(kind))
+            .map(|sampler| (kind, sampler))
+    };
+    let storage = Arc::new(Storage {
+        catalog: catalog.clone(),
+        samplers: vec![start_sampler("blobs")?, start_sampler("catalog")?],
+        min_free_space: config.publishing.min_free_space,
+        announcements: Mutex::default(),
+    });
+    storage.clone().start_exporting()?;
+    let edge_storage = storage.clone();
+    let routes = Routes::default()
+        .add_rpc(GetStorage, async move |_, ()| Ok(storage.create_report()))
+        .add_rpc(AnnounceDiskSpace, async move |edge, disks: Vec<_>| {
+            if disks.len() > MAX_EDGE_DISK_COUNT {
+                let message = format!(
+                    "{} disks; expected at most {MAX_EDGE_DISK_COUNT}",
+                    disks.len()
+                );
+                return Err((StatusCode::BAD_REQUEST, message));
+            }
+            let time = Instant::now();
+            (edge_storage.announcements.lock()).insert(edge.name, Announcement { time, disks });
+            Ok(())
+        });
+    Ok(require_expected_cluster(routes, catalog))
+}
+
+impl Storage {
+    fn create_report(&self) -> StorageReport {
+        // Publishes are refused at the reserve, so the warning comes before that.
+        let get_threshold = |size| 2 * compute_reserve(self.min_free_space, size).0;
+        let disks = self.samplers.iter().map(|(kind, sampler)| {
+            DiskStatus::new(kind.to_string(), sampler.get_space(), get_threshold)
+        });
+        let state = self.catalog.subscribe().borrow().clone();
+        StorageReport {
+            disks: disks.collect(),
+            edge_disks: self.list_edge_disks(),
+            archives: list_archive_ages(&state),
+        }
+    }
+
+    fn list_edge_disks(&self) -> BTreeMap<String, Vec<DiskStatus>> {
+        let describe_disk = |(index, space): (usize, &Option<DiskSpace>)| {
+            let name = match index {
+                0 => "cache".into(),
+                _ => format!("extra-{index}"),
+            };
+            DiskStatus::new(name, *space, |size| MIN_EDGE_SPACE.min(size / 100))
+        };
+        let mut announcements = self.announcements.lock();
+        announcements.retain(|_, announcement| announcement.time.elapsed() < MAX_SAMPLE_AGE);
+        let edges = announcements.iter().map(|(name, announcement)| {
+            let disks = announcement.disks.iter().enumerate().map(describe_disk);
+            (name.to_string(), disks.collect())
+        });
+        edges.collect()
+    }
+
+    fn start_exporting(self: Arc<Self>) -> prometheus::Result<()> {
+        let low_edge_count = register_int_gauge!(
+            "splitkey_origin_low_space_edges",
+            "Edges that say that a cache disk has under 1% and under 1 GiB free."
+        )?;
+        let archive_count = register_int_gauge!(
+            "splitkey_origin_archives",
+            "Archives, including those without series of their own."
+        )?;
+        let time_gauges = [
+            register_int_gauge_vec!(
+                "splitkey_origin_archive_publish_timestamp_seconds",
+                "The archive's last publish, whether or not it changed anything.",
+                &["archive"]
+            )?,
+            register_int_gauge_vec!(
+                "splitkey_origin_archive_change_timestamp_seconds",
+                "The last change of the archive's content.",
+                &["archive"]
+            )?,
+        ];
+        splitkey_link::spawn_supervised(async move {
+            let mut exported_prefixes = BTreeSet::<String>::new();
+            loop {
+                let mut report = self.create_report();
+                let edges = report.edge_disks.values();
+                let low_edges = edges.filter(|disks| disks.iter().any(|disk| disk.is_low));
+                low_edge_count.set(low_edges.count() as i64);
+                archive_count.set(report.archives.len() as i64);
+                (report.archives).sort_by_cached_key(|archive| archive.prefix.matches('/').count());
+                report.archives.truncate(MAX_EXPORTED_ARCHIVE_COUNT);
+                let mut times = BTreeMap::from_iter(
+                    (exported_prefixes.into_iter()).map(|prefix| (prefix, [None; 2])),
+                );
+                for archive in report.archives {
+                    times.insert(archive.prefix, [archive.published_at, archive.changed_at]);
+                }
+                for (prefix, times) in &times {
+                    for (gauge, time) in time_gauges.iter().zip(times) {
+                        match time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()) {
+                            Some(time) => {
+                                (gauge.with_label_values(&[prefix])).set(time.as_secs() as i64)
+                            }
+                            None => drop(gauge.remove_label_values(&[prefix])),
+                        }
+                    }
+                }
+                times.retain(|_, times| *times != [None; 2]);
+                exported_prefixes = times.into_keys().collect();
+                tokio::time::sleep(EXPORT_INTERVAL).await;
+            }
+        });
+        Ok(())
+    }
+}
