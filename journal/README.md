@@ -100,6 +100,7 @@ seen once) and T (faults of the tests).
 - [Steering](steering.md)
 - [Finding an edge that cuts downloads](edge-evidence.md)
 - [A status that says whether clients can download](status-verdict.md)
+- [Where a request's time went; free space and the age of archives](trace.md)
 - [Who takes what: the finished log and the statistics](traffic-statistics.md)
 - [Blocks, rules, rates and quotas](client-controls.md)
 

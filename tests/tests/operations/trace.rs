@@ -45,7 +45,9 @@ fn trace_follows_the_split_path_and_names_its_nodes() -> Result<()> {
         assert_eq!(trace["edge"], cluster.edges[0].name);
         assert_eq!(trace["fill"], expected_fill);
         assert_eq!(trace["body_bytes"], content.len());
-        assert!(get_part_seconds(&trace, "origin_read").is_some());
+        for name in ["edge", "origin_queue", "origin_read"] {
+            assert!(get_part_seconds(&trace, name).is_some(), "{name}");
+        }
     }
     assert_eq!(run_trace(&cluster, edge, "/empty")?["status"], 200);
     let text = create_trace_command(&cluster, &cluster.edges[0].name, "/large")

@@ -6,6 +6,7 @@
 
 use std::{
     fmt::Write,
+    mem,
     time::{Duration, Instant},
 };
 
@@ -14,10 +15,6 @@ use splitkey_tagging::Source;
 use splitkey_tls::Mode;
 
 use super::{Context, Established, established::Phase, requests::get_enclosing_range};
-
-/// With fewer undrained bytes than this, an edge waits for the origin rather than for its client or a
-/// fill. It exceeds the handshake and a head, and is less than any window.
-const MIN_UNDRAINED_LENGTH: u64 = 16 << 10;
 
 /// What a connection waits for.
 #[derive(Clone, Copy)]
@@ -39,6 +36,9 @@ pub(super) struct Trace {
     durations: [Duration; 4],
     current_wait: Option<Wait>,
     updated_at: Instant,
+    /// The transport's lengths at `updated_at`.
+    emitted_length: u64,
+    drained_length: u64,
     /// Where the content of the response that starts next is.
     content_metrics: String,
 }
@@ -51,6 +51,8 @@ impl Established {
                 durations: Default::default(),
                 current_wait: Some(Wait::Barrier),
                 updated_at: self.barrier_started_at,
+                emitted_length: 0,
+                drained_length: 0,
                 content_metrics: String::new(),
             })
         });
@@ -62,21 +64,33 @@ impl Established {
         let Some(trace) = &mut self.trace else {
             return;
         };
-        if let Some(wait) = trace.current_wait {
-            trace.durations[wait as usize] += now.saturating_duration_since(trace.updated_at);
-        }
         let transport = &self.transport;
-        let has_unreleased_body =
-            !transport.is_flushed() || matches!(self.phase, Phase::Sending(_));
-        let undrained_length = transport.get_emitted_length() - transport.get_drained_length();
+        let (emitted_length, drained_length) = (
+            transport.get_emitted_length(),
+            transport.get_drained_length(),
+        );
+        let has_emitted = mem::replace(&mut trace.emitted_length, emitted_length) != emitted_length;
+        let has_credit = mem::replace(&mut trace.drained_length, drained_length) != drained_length;
+        match trace.current_wait {
+            // Only a release that needed no credit shows that the origin itself was the cause.
+            Some(Wait::Release) if !has_emitted && !has_credit => {
+                if matches!(self.phase, Phase::Reading { .. } | Phase::Sending(_)) {
+                    return;
+                }
+            }
+            Some(Wait::Release) if has_credit => {}
+            Some(wait) => {
+                trace.durations[wait as usize] += now.saturating_duration_since(trace.updated_at);
+            }
+            None => {}
+        }
         trace.updated_at = now;
         trace.current_wait = match self.phase {
             Phase::AwaitingBarrier => Some(Wait::Barrier),
             Phase::AwaitingLookup { .. } | Phase::Measuring(_) => Some(Wait::Lookup),
             Phase::Deferred | Phase::Backlogged => Some(Wait::Admission),
-            _ if has_unreleased_body && undrained_length < MIN_UNDRAINED_LENGTH => {
-                Some(Wait::Release)
-            }
+            Phase::Sending(_) => Some(Wait::Release),
+            _ if !transport.is_flushed() => Some(Wait::Release),
             _ => None,
         };
     }
@@ -121,12 +135,12 @@ impl Established {
             .map(|round_trip| ("link", round_trip));
         let waits = Wait::METRIC_NAMES
             .into_iter()
-            .zip(std::mem::take(&mut trace.durations));
+            .zip(mem::take(&mut trace.durations));
         for (name, duration) in link.into_iter().chain(waits) {
             write!(value, ", {name};dur={:.1}", duration.as_secs_f64() * 1e3)
                 .expect("writing to a String cannot fail");
         }
-        let content_metrics = std::mem::take(&mut trace.content_metrics);
+        let content_metrics = mem::take(&mut trace.content_metrics);
         // A refusal has replaced the body, and a `HEAD` is not charged for it.
         if method == "GET" && matches!(response.body, Body::Blob(..)) {
             value += &content_metrics;

@@ -15,10 +15,11 @@ use http::{
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use openssl::{
-    ssl::{SslConnector, SslMethod},
+    ssl::{SslConnector, SslMethod, SslVerifyMode},
     x509::{X509, store::X509StoreBuilder},
 };
 use splitkey_client::{Url, load_trusted_certificates};
+use splitkey_link::digest::BLOB_ALPN;
 use tokio::{net::TcpStream, time::timeout};
 use tokio_openssl::SslStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -53,6 +54,8 @@ impl ServerTiming {
 pub(super) struct Download {
     pub connect: Duration,
     pub handshake: Duration,
+    /// Of [`Downloader::time_edge_handshake`], at the same time as `handshake`.
+    pub edge_handshake: Option<Duration>,
     pub protocol: &'static str,
     pub cipher_suite: &'static str,
     /// From the request to the response's head.
@@ -132,6 +135,27 @@ impl Downloader {
             .body(Body::empty())
     }
 
+    /// Returns the duration of a digest-mode handshake, which the edge answers without an origin. No
+    /// request follows, so the edge's key needs no verification.
+    pub async fn time_edge_handshake(&self, address: SocketAddr) -> anyhow::Result<Duration> {
+        let (socket, _) = self
+            .time_step("connect", TcpStream::connect(address))
+            .await?;
+        socket.set_nodelay(true)?;
+        let mut session = self.connector.configure()?.into_ssl("edge")?;
+        session.set_verify(SslVerifyMode::NONE);
+        session.set_alpn_protos(&[&[BLOB_ALPN.len() as u8], BLOB_ALPN.as_bytes()].concat())?;
+        let mut stream = SslStream::new(session, socket)?;
+        let handshake = Pin::new(&mut stream).connect();
+        let ((), duration) = self.time_step("handshake", handshake).await?;
+        let protocol = stream.ssl().selected_alpn_protocol();
+        anyhow::ensure!(
+            protocol == Some(BLOB_ALPN.as_bytes()),
+            "{address} is not an edge"
+        );
+        Ok(duration)
+    }
+
     /// Fails if no head arrives.
     pub async fn download(&self, address: SocketAddr) -> anyhow::Result<Download> {
         let step = format!("the connection to {address}");
@@ -189,6 +213,7 @@ impl Downloader {
         Ok(Download {
             connect,
             handshake,
+            edge_handshake: None,
             protocol,
             cipher_suite,
             head,

@@ -61,7 +61,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let port = arguments.url.port().unwrap_or(443);
     let address = resolve_address(host.context("the URL has no host")?, port).await?;
     let name_lookup = start_time.elapsed();
-    let first = downloader.download(address).await?;
+    let (first, edge_handshake) = tokio::join!(
+        downloader.download(address),
+        downloader.time_edge_handshake(address)
+    );
+    let mut first = match (first, &edge_handshake) {
+        (Err(error), Ok(duration)) => {
+            anyhow::bail!("{error:#}; the edge itself answers in {duration:.1?}")
+        }
+        (result, _) => result?,
+    };
+    first.edge_handshake = edge_handshake.ok();
     // The first download has filled the caches. A new connection repeats TCP's slow start.
     let repeat = match first.is_complete_success() {
         true => downloader.download(address).await.ok(),

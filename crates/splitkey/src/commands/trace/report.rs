@@ -121,13 +121,22 @@ fn list_parts(name_lookup: Duration, first: &Download, repeat: Option<&Download>
     let client_seconds = head.take_seconds(round_trip_count * round_trip.as_secs_f64());
     let client_seconds = first.connect.as_secs_f64() + client_seconds;
     add_part("client_link", client_seconds, Basis::Client);
-    let remainder_name = match first.timing.get_seconds("link") {
-        Some(seconds) => {
-            let seconds = head.take_seconds(round_trip_count * seconds);
-            add_part("edge_origin_link", seconds, Basis::OriginAndEdge);
-            "edge"
-        }
-        None => "edge_or_origin",
+    let link_seconds = first.timing.get_seconds("link");
+    if let Some(seconds) = link_seconds {
+        let seconds = head.take_seconds(round_trip_count * seconds);
+        add_part("edge_origin_link", seconds, Basis::OriginAndEdge);
+    }
+    if let Some(duration) = first.edge_handshake {
+        let delay = duration.saturating_sub(round_trip).as_secs_f64();
+        add_part(
+            "edge",
+            head.take_seconds(round_trip_count * delay),
+            Basis::Inferred,
+        );
+    }
+    let remainder_name = match link_seconds.and(first.edge_handshake) {
+        Some(_) => "origin_queue",
+        None => "unattributed",
     };
     add_part(remainder_name, head.remaining_seconds, Basis::Inferred);
     for (name, seconds) in origin_waits.into_iter().flatten() {
@@ -136,6 +145,13 @@ fn list_parts(name_lookup: Duration, first: &Download, repeat: Option<&Download>
 
     let mut body = Interval::new(first.body);
     let get_release = |download: &Download| download.next_timing.get_seconds("previous-release");
+    // In `passthrough` mode, the edge caches nothing.
+    let repeat = repeat.filter(|repeat| get_mode(first) == "split" && repeat.is_complete_success());
+    // The origin reads ahead, so only the time beyond that of the transfer delays the client.
+    let transfer_seconds = repeat.map(|repeat| {
+        let seconds = repeat.body.as_secs_f64() - get_release(repeat).unwrap_or(0.0);
+        body.take_seconds(seconds.max(0.0))
+    });
     if let Some(seconds) = get_release(first) {
         add_part(
             "origin_read",
@@ -143,16 +159,10 @@ fn list_parts(name_lookup: Duration, first: &Download, repeat: Option<&Download>
             Basis::OriginAndEdge,
         );
     }
-    // In `passthrough` mode, the edge caches nothing.
-    let transfer_seconds = match repeat.filter(|_| get_mode(first) == "split") {
-        Some(repeat) if repeat.is_complete_success() => {
-            let seconds = repeat.body.as_secs_f64() - get_release(repeat).unwrap_or(0.0);
-            let transfer_seconds = body.take_seconds(seconds.max(0.0));
-            add_part("cache_fill", body.remaining_seconds, Basis::Inferred);
-            transfer_seconds
-        }
-        _ => body.remaining_seconds,
-    };
+    if transfer_seconds.is_some() {
+        add_part("cache_fill", body.remaining_seconds, Basis::Inferred);
+    }
+    let transfer_seconds = transfer_seconds.unwrap_or(body.remaining_seconds);
     add_part("transfer", transfer_seconds, Basis::Client);
     parts
 }
