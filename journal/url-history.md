@@ -24,6 +24,12 @@ date from the same sequence as publishes, so it exceeds all dates served before.
 One case is easy to miss. A URL goes from A to B by a root, and back to A by a publish with an old modification time. No former
 destination has held anything but A, yet the date would go backwards. So the current path's history counts too, once a former destination has held anything.
 
+Another was found by a seeded test that starts from an empty site. `/f` redirects to `/b/f`, whose date another alias has advanced. A root then gives `/f` the same file
+directly, with its modification time, and the next content's date preceded the one that the redirect had passed on. So replaced content gets the time of its publish
+if the URL, or an alias of it, has redirected to another URL of the same file that inherits a date.
+
+A path that the rules have hidden since before its first content [does not count](bugs/b72-shadowed-path.md).
+
 ## Redirects
 
 The client repeats its conditions at the target, which does not know where the client came from.

@@ -9,7 +9,7 @@ use std::{
     sync::{Mutex, PoisonError},
 };
 
-use splitkey_catalog::state::{CatalogState, UrlAction};
+use splitkey_catalog::state::{CatalogState, RulePeriod, UrlAction};
 use splitkey_store::BlobRef;
 
 use super::target::{
@@ -39,7 +39,7 @@ struct Redirect {
     path: Vec<u8>,
     /// `None` if the target is a path.
     target_host: Option<String>,
-    /// See [`CatalogState::iterate_all_url_rules`].
+    /// See [`RulePeriod::dates`].
     period: Range<u64>,
     /// Whether clients reach the URLs below the target through it, if only by a listing's links.
     covers_subtree: bool,
@@ -63,7 +63,7 @@ impl RedirectIndex {
         let mut index = Self::default();
         index.hosts.insert(String::new());
         let mut roots = BTreeSet::from([""]);
-        for (path, rule, period) in state.iterate_all_url_rules() {
+        for RulePeriod { path, rule, dates } in state.iterate_all_rule_periods() {
             index.hosts.extend(rule.host.clone());
             if let UrlAction::Root(root) = &rule.action {
                 roots.insert(root);
@@ -81,7 +81,7 @@ impl RedirectIndex {
                 target_host: split_authority(url).map(|(authority, _)| {
                     parse_host(authority.as_bytes()).unwrap_or_default().into()
                 }),
-                period,
+                period: dates,
                 // Thousands of removed pages may redirect to the home page.
                 covers_subtree: !rule.is_exact
                     || target.path != b"/"

@@ -3,7 +3,9 @@
 //! The catalog's dates and history cover one catalog path. Roots and redirects can give a URL other
 //! content without a publish. See journal/url-history.md.
 
-use splitkey_catalog::state::{CatalogState, UrlAction};
+use std::cmp::Reverse;
+
+use splitkey_catalog::state::{CatalogState, RulePeriod, UrlAction};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -21,7 +23,9 @@ const MAX_URL_COUNT: usize = 32;
 pub(super) struct UrlHistory {
     /// The latest date at which one of the URL's rules was added or removed.
     changed_at: u64,
-    catalog_paths: Vec<Vec<u8>>,
+    /// The examined URL, and then those to which it has led.
+    urls: Vec<VisitedUrl>,
+    catalog_paths: Vec<MappedPath>,
     /// The number of leading `catalog_paths` that are the URL's own path under its roots.
     root_path_count: usize,
     external_urls: Vec<String>,
@@ -37,14 +41,58 @@ pub(super) struct UrlHistory {
 
 /// A URL to which the examined one has led.
 #[derive(Clone, PartialEq)]
-struct VisitedUrl {
-    host: String,
-    path: Vec<u8>,
+pub(super) struct VisitedUrl {
+    pub host: String,
+    pub path: Vec<u8>,
     /// The length of the suffix of `path` that a client may have taken from the links of listings.
     link_length: usize,
     /// Whether only the catalog's content counts for it. A redirect of `/` alone to another server
     /// must not change every URL.
     is_catalog_only: bool,
+}
+
+impl VisitedUrl {
+    /// Returns the date since which roots and redirects have led this URL away from `catalog_path`
+    /// without a gap, or `u64::MAX` if it may lead there now. The result never decreases, except from
+    /// `u64::MAX` to a date after all that the path has held. So content that counts once always does.
+    fn find_hiding_date(&self, state: &CatalogState, catalog_path: &[u8]) -> u64 {
+        let mut hidden_periods = Vec::new();
+        for (prefix, rest) in iterate_prefixes(&self.path) {
+            let periods = (state.iterate_rule_periods(prefix))
+                .filter(|period| period.rule.matches_host(&self.host));
+            hidden_periods.extend(periods.filter_map(|RulePeriod { rule, dates, .. }| {
+                match &rule.action {
+                    UrlAction::Redirect(_) if !rule.is_exact || rest.is_empty() => Some(dates),
+                    UrlAction::Root(root) if join_path(root, &self.path) != catalog_path => {
+                        Some(dates)
+                    }
+                    // Only this root leads to the path, unless it is `/`.
+                    UrlAction::Root(_) if self.path != catalog_path => Some(dates.end..u64::MAX),
+                    _ => None,
+                }
+            }));
+        }
+        hidden_periods.sort_unstable_by_key(|period| Reverse(period.end));
+        (hidden_periods.iter()).fold(u64::MAX, |date, period| match period.end >= date {
+            true => date.min(period.start),
+            false => date,
+        })
+    }
+}
+
+/// A catalog path to which a URL leads under one of its roots, or without a root.
+struct MappedPath {
+    path: Vec<u8>,
+    /// An index into [`UrlHistory::urls`].
+    url_index: usize,
+}
+
+/// A redirect that has matched a URL, or exactly matched one of its parents.
+struct MatchedRedirect<'a> {
+    target: &'a str,
+    /// The part of the URL's path after the redirect's.
+    rest: &'a [u8],
+    is_exact: bool,
 }
 
 /// What provides a URL's content now.
@@ -80,7 +128,12 @@ impl UrlHistory {
         }];
         let mut url_index = 0;
         while let Some(url) = urls.get(url_index).cloned() {
-            for (target, rest, is_exact) in history.add_rules(state, &url, end_date) {
+            for MatchedRedirect {
+                target,
+                rest,
+                is_exact,
+            } in history.add_rules(state, &url, url_index, end_date)
+            {
                 let is_catalog_only =
                     url.is_catalog_only || (is_exact && rest.len() + redirect_length > path.len());
                 if urls.len() + history.external_urls.len() >= MAX_URL_COUNT {
@@ -124,36 +177,47 @@ impl UrlHistory {
                 history.root_path_count = history.catalog_paths.len();
             }
             // Without a root, a URL's path is its catalog path.
-            history.catalog_paths.push(url.path);
+            history.catalog_paths.push(MappedPath {
+                path: url.path,
+                url_index,
+            });
             url_index += 1;
         }
+        history.urls = urls;
         history
     }
 
-    /// Adds the rules that have matched `url`. Returns the redirects among them, each as its target, the
-    /// rest of the path, and whether it is exact.
+    /// Adds the rules that have matched `url`. Returns the redirects among them.
     fn add_rules<'a>(
         &mut self,
         state: &'a CatalogState,
         url: &'a VisitedUrl,
+        url_index: usize,
         end_date: u64,
-    ) -> Vec<(&'a str, &'a [u8], bool)> {
+    ) -> Vec<MatchedRedirect<'a>> {
         let (host, path) = (&url.host, &url.path);
-        let to_catalog_path = |root: &str| join_path(root, path).into_owned();
+        let to_catalog_path = |root: &str| MappedPath {
+            path: join_path(root, path).into_owned(),
+            url_index,
+        };
         (self.catalog_paths).extend(state.iterate_undated_roots(host).map(to_catalog_path));
         let mut redirects = Vec::new();
         for (prefix, rest) in iterate_prefixes(path) {
             let directory_path = path.get(..=prefix.len());
             let rules = ([Some(prefix), directory_path].into_iter().flatten())
                 .flat_map(|key| state.iterate_url_rules(key, end_date))
-                .filter(|(rule, _)| rule.host.as_ref().is_none_or(|name| name == host));
+                .filter(|(rule, _)| rule.matches_host(host));
             for (rule, changed_at) in rules {
                 let is_match = !rule.is_exact || rest.is_empty();
                 match &rule.action {
                     UrlAction::Redirect(target)
                         if is_match || (2..=url.link_length).contains(&rest.len()) =>
                     {
-                        redirects.push((&**target, rest, rule.is_exact))
+                        redirects.push(MatchedRedirect {
+                            target,
+                            rest,
+                            is_exact: rule.is_exact,
+                        })
                     }
                     UrlAction::Encoding { suffix, .. } if is_match && path.ends_with(suffix) => {
                         self.is_incomplete = true
@@ -170,14 +234,25 @@ impl UrlHistory {
         redirects
     }
 
+    /// Iterates over the targets of the URL's redirects that have led to `catalog_path`.
+    pub fn iterate_targets_at(&self, catalog_path: &[u8]) -> impl Iterator<Item = &VisitedUrl> {
+        (self.catalog_paths.iter())
+            .filter(move |mapped| mapped.url_index > 0 && mapped.path == catalog_path)
+            .map(|mapped| &self.urls[mapped.url_index])
+    }
+
     /// If the URL with `url_path` may have served content without a redirect, returns the date of the
     /// latest change of its rules.
     pub fn find_content_change_date(&self, state: &CatalogState, url_path: &[u8]) -> Option<u64> {
         let root_paths = self.catalog_paths[..self.root_path_count].iter();
-        (root_paths.map(Vec::as_slice).chain([url_path]))
-            .any(|path| match url_path.ends_with(b"/") {
-                true => state.has_held_content(path),
-                false => !path.ends_with(b"/") && state.has_held_file(path),
+        (root_paths.map(|mapped| &mapped.path[..]).chain([url_path]))
+            .any(|path| {
+                let end_date =
+                    (self.urls.first()).map_or(u64::MAX, |url| url.find_hiding_date(state, path));
+                match url_path.ends_with(b"/") {
+                    true => state.has_held_content_before(path, end_date),
+                    false => !path.ends_with(b"/") && state.has_held_file_before(path, end_date),
+                }
             })
             .then_some(self.changed_at)
     }
@@ -189,16 +264,21 @@ impl UrlHistory {
             .any(|url| !matches!(source, Source::External(current) if current == url))
             || (self.other_host_paths.iter())
                 .any(|path| !matches!(source, Source::Catalog(current, _) if current == path));
-        let has_other_content = |path: &Vec<u8>| match source {
+        // Most paths have never held anything, and need no examination of the rules' periods.
+        let may_have_been_served = |path: &[u8], url: &VisitedUrl| {
+            state.has_held_content(path)
+                && state.has_held_content_before(path, url.find_hiding_date(state, path))
+        };
+        let has_other_content = |MappedPath { path, url_index }: &MappedPath| match source {
             Source::Catalog(current, _) if current == path => false,
             // The current path's earlier content may have had a date from the settings. The file's own
             // date could precede that, even if the other path has only ever held the same blob.
             Source::Catalog(current, Some(blob)) => {
-                state.has_held_content(path)
+                may_have_been_served(path, &self.urls[*url_index])
                     && (state.has_held_other_content_than(path, blob)
                         || state.has_held_other_content_than(current, blob))
             }
-            _ => state.has_held_content(path),
+            _ => may_have_been_served(path, &self.urls[*url_index]),
         };
         (self.is_incomplete || has_other_url || self.catalog_paths.iter().any(has_other_content))
             .then_some(self.changed_at)

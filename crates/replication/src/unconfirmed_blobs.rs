@@ -24,7 +24,7 @@ impl Replicator {
         blobs: &[BlobRef],
         state: &CatalogState,
     ) -> Result<(), RequestError> {
-        if !state.has_sixth_format() {
+        if !state.supports_repeated_uploads() {
             return Ok(());
         }
         let blobs =

@@ -5,6 +5,7 @@ it). It is then corrected.
 Expected: later dates are within an hour of the clock. Dates must increase, so that needs the first publish to be refused, or to get an
 earlier date. Got: after three more commits the listing is still dated 30 days ahead, and each commit waits 2 s.
 
+This is a limit: see journal/bugs/b15-last-modified.md.
 --control leaves the clock alone. Needs cc. All settings are defaults.
 """
 
@@ -21,7 +22,7 @@ from regressions.support.commands import get_generation, run_checked, run_logged
 from regressions.support.consensus import ConsensusCluster
 
 
-@pytest.mark.bug("B15", xfail=True, strict=False)
+@pytest.mark.bug("B15", xfail=True)
 def test_date_stays_in_future():
     with ConsensusCluster() as cluster:
         clock = AdjustableClock(cluster, cluster.origins)

@@ -4,6 +4,7 @@ Triggers: (1) a file with mtime 0, as in OSTree repositories; (2) a new file in 
 earlier time; (3) a file there that is removed and published again; (4) a symlink that is removed and published again.
 Expected: Last-Modified is the mtime in 1 and 2, and stays in 3 and 4. Got: the time of the publish in each case.
 --files leaves out trigger 4. --moved gives that symlink another target first.
+That case is a limit: see journal/bugs/b15-last-modified.md.
 --control uses mtime 1, a directory that never was a symlink, and removes no symlink.
 """
 

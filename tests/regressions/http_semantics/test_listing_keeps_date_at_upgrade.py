@@ -20,7 +20,7 @@ from regressions.support.consensus import ConsensusCluster
 
 
 @pytest.mark.bug("B15")
-@pytest.mark.bug("B15", "--through-0.3", xfail=True, strict=False)
+@pytest.mark.bug("B15", "--through-0.3")
 def test_listing_keeps_date_at_upgrade():
     with ConsensusCluster(binary=os.path.abspath(os.environ["SPLITKEY_0_2"])) as cluster:
         cluster.publish_files({"pool/a.deb": b"a", "pool/b.deb": b"b"})

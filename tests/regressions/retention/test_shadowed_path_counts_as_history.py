@@ -20,8 +20,8 @@ MODIFICATION_TIME, MODIFICATION_DATE = 1_577_836_800, "Wed, 01 Jan 2020 00:00:00
 SETTINGS = b'roots."deb.example" = "/debian"\n[[location]]\nprefix = "/iso"\nredirect = "https://other.example/iso"\n'
 
 
-@pytest.mark.bug("B72", "root", xfail=True, strict=False)
-@pytest.mark.bug("B72", "redirect", xfail=True, strict=False)
+@pytest.mark.bug("B72", "root")
+@pytest.mark.bug("B72", "redirect")
 def test_shadowed_path_counts_as_history():
     async def get_response(path, headers, host):
         connection = await Connection.open(cluster, cluster.edges[0])

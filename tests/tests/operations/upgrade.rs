@@ -151,6 +151,26 @@ fn assert_released_validators_match(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Waits until the migration has replaced `date` at `path` with a later date, and returns that.
+fn wait_for_later_date(cluster: &Cluster, path: &str, date: &str) -> Result<String> {
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    wait_until("the path has another date", || {
+        (client.get(path, &[])).is_ok_and(|response| {
+            response
+                .get_header("last-modified")
+                .is_some_and(|current| current != date)
+        })
+    })?;
+    let response = client.get(path, &[("If-Modified-Since", date)])?;
+    assert_eq!(response.status, 200, "{path}");
+    let new_date = response.get_header("last-modified").unwrap();
+    assert!(
+        httpdate::parse_http_date(new_date)? > httpdate::parse_http_date(date)?,
+        "{path}"
+    );
+    Ok(new_date.into())
+}
+
 /// Releases up to 0.2.0 sent `etag` and `date` with other markup.
 fn assert_listing_has_later_validators(
     cluster: &Cluster,
@@ -164,13 +184,7 @@ fn assert_listing_has_later_validators(
         200,
         "{path}"
     );
-    wait_until("the listing has another date", || {
-        (client.get(path, &[])).is_ok_and(|response| {
-            response
-                .get_header("last-modified")
-                .is_some_and(|current| current != date)
-        })
-    })?;
+    wait_for_later_date(cluster, path, date)?;
     for condition in [("If-None-Match", etag), ("If-Modified-Since", date)] {
         assert_eq!(
             client.get(path, &[condition])?.status,
@@ -226,10 +240,9 @@ fn assert_second_fixture_is_served(cluster: &Cluster) -> Result<()> {
             assert_listing_has_later_validators(cluster, fields[0], fields[1], fields[2])?;
             continue;
         }
-        for condition in [
-            ("If-None-Match", fields[1]),
-            ("If-Modified-Since", fields[2]),
-        ] {
+        // The fixture has settings, under which that release may have served the date with another file.
+        let date = wait_for_later_date(cluster, fields[0], fields[2])?;
+        for condition in [("If-None-Match", fields[1]), ("If-Modified-Since", &date)] {
             assert_eq!(client.get(fields[0], &[condition])?.status, 304, "{line}");
         }
     }
@@ -356,6 +369,20 @@ fn data_directories_and_credentials_of_the_third_release_open_whole() -> Result<
     let mut client = cluster.connect(0, Mode::Sha256)?;
     for line in validators.lines() {
         let fields = Vec::from_iter(line.split('\t'));
+        // That release did not record whether it took over from one with other markup.
+        if fields[0].ends_with('/') {
+            let date = wait_for_later_date(&cluster, fields[0], fields[2])?;
+            let condition = ("If-Modified-Since", &*date);
+            assert_eq!(
+                cluster
+                    .connect(0, Mode::Sha256)?
+                    .get(fields[0], &[condition])?
+                    .status,
+                304,
+                "{line}"
+            );
+            continue;
+        }
         for condition in [
             ("If-None-Match", fields[1]),
             ("If-Modified-Since", fields[2]),

@@ -206,7 +206,7 @@ impl Node {
         let state = self.storage.state.get_applied().catalog.clone();
         let submit_change = async {
             // The leader checks the recorded author before each step.
-            if let Some(id) = id.filter(|_| state.has_fifth_format()) {
+            if let Some(id) = id.filter(|_| state.supports_authorization()) {
                 let command = state.attach_author(&author, change.create_command(id));
                 let request = LeaderRequest::Propose(Proposal::new(&command, None));
                 if let Some(Err(rejection)) = self.call_leader(request).await? {

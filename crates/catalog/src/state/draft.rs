@@ -15,7 +15,7 @@ use super::{
     site::Site,
     sorted_map::SortedMap,
     symlink_dates::TrackingLimits,
-    tree::{Kind, Node, UNIX_EPOCH_DATE},
+    tree::{FileDate, Kind, Node},
 };
 
 /// Each this many bytes of a change's path and target count as one more staged path.
@@ -32,7 +32,7 @@ pub(super) struct Draft {
     /// Where a symlink was removed, or one that is not transparent was put.
     symlink_paths: Arc<SortedMap<CatalogPath, ()>>,
     /// The dates that new files would have if no symlink had ever been at or above their paths.
-    conditional_dates: Arc<SortedMap<CatalogPath, u64>>,
+    conditional_dates: Arc<SortedMap<CatalogPath, FileDate>>,
     replaceable_prefixes: PrefixSet,
     /// Changes of immutable, replaceable and held prefixes.
     prefix_change_count: usize,
@@ -326,7 +326,7 @@ impl Draft {
                     Some(date) if old.is_none() && self.site.has_symlink_history(path) => {
                         Arc::make_mut(&mut self.conditional_dates).insert(path.clone(), date);
                     }
-                    date => node.date = date.unwrap_or_default(),
+                    date => node.set_file_date(date.unwrap_or(FileDate::CREATION)),
                 }
             }
             Content::Symlink(target) => {
@@ -363,23 +363,26 @@ impl Draft {
         entry: &Entry,
         attributes: &FileAttributes,
         old: Option<&Node>,
-    ) -> Option<u64> {
+    ) -> Option<FileDate> {
         let time = self.time;
         let previous_date = match old {
             Some(old) => get_final_date(old, self.date)?,
             None => match self.site.get_former_content(path) {
-                None if (attributes.modified, self.site.min_date) == (Some(0), 0) => {
-                    return Some(UNIX_EPOCH_DATE);
+                None if (attributes.modified, self.site.get_min_file_date()) == (Some(0), 0) => {
+                    return Some(FileDate::UNIX_EPOCH);
                 }
                 None => 0,
-                Some(former) if former.date == 0 => return None,
-                Some(former) if former.matches(&entry.content) => return Some(former.date),
-                Some(former) => former.date,
+                Some(former) if former.get_date() == 0 => return None,
+                Some(former) if former.matches(&entry.content) => {
+                    return Some(FileDate::new(former.get_date()));
+                }
+                Some(former) => former.get_date(),
             },
         };
-        let earliest_date = previous_date.max(self.site.min_date) + 1;
+        let earliest_date = previous_date.max(self.site.get_min_file_date()) + 1;
         let is_safe = |modified: &u64| (earliest_date..=time).contains(modified);
-        Some((attributes.modified.filter(is_safe)).unwrap_or(time.max(earliest_date)))
+        let date = (attributes.modified.filter(is_safe)).unwrap_or(time.max(earliest_date));
+        Some(FileDate::new(date))
     }
 
     /// Tells whether [`Self::merge_into`] would change `current`.
@@ -520,6 +523,6 @@ impl Draft {
 
 /// Returns `None` unless `node` is a file whose date the commit of its draft cannot raise.
 fn get_final_date(node: &Node, draft_date: u64) -> Option<u64> {
-    let is_final = node.date != 0 || node.created != draft_date;
+    let is_final = node.get_own_date().is_some() || node.created != draft_date;
     (matches!(node.kind, Kind::File(..)) && is_final).then(|| node.get_file_date())
 }

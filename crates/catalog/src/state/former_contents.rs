@@ -149,10 +149,7 @@ mod tests {
                     let key = random.random_range(0..2u64) << 63
                         | random.random_range(0..500) << 1
                         | parity;
-                    let content = FormerContent {
-                        fingerprint: parity,
-                        date,
-                    };
+                    let content = FormerContent::new(parity, date, 0);
                     derived.insert(key, content);
                     expected.insert(key, content);
                 }

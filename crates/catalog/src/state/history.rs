@@ -5,7 +5,7 @@ use std::{ops::ControlFlow, rc::Rc, sync::Arc};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogPath, Content, HistoryUsage,
+    CatalogPath, CatalogState, Content, HistoryUsage, Resolution,
     path::{push_component, split_path},
     resolve::MAX_SYMLINK_COUNT,
     site::Site,
@@ -13,13 +13,15 @@ use super::{
     tree::{Directory, Kind, Node},
 };
 
-/// Path components that `has_held_content` examines before it assumes `true`.
+/// Path components that a search examines before it assumes a match.
 const MAX_HISTORY_STEPS: usize = 20_000;
 /// Bytes of a path or a target that take about as long as one component.
 const BYTES_PER_STEP: usize = 128;
 /// Set in a former fingerprint when the path has held more than one content.
 const SEVERAL_CONTENTS: u64 = 1;
 const DIRECTORY_FINGERPRINT: u64 = 0;
+/// Enough for every date until the year 36,000.
+const DATE_BITS: u32 = 40;
 
 pub(super) type SymlinkTargets = Arc<SortedMap<Box<[u8]>, ()>>;
 
@@ -27,11 +29,106 @@ pub(super) type SymlinkTargets = Arc<SortedMap<Box<[u8]>, ()>>;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct FormerContent {
     pub fingerprint: u64,
-    /// The file's `Last-Modified`. It is zero for a directory and where it is unknown.
-    pub date: u64,
+    /// The low [`DATE_BITS`] hold the date and the others the first epoch, because records are never pruned.
+    date_and_epoch: u64,
+}
+
+/// The result of a search through a request path's history, and its cost.
+pub(super) struct SearchResult {
+    /// Also set if the search has reached [`MAX_HISTORY_STEPS`].
+    pub may_match: bool,
+    pub step_count: usize,
+    /// Resolutions that the search has left unfinished.
+    pub unfinished_count: usize,
+}
+
+/// Selects the content that [`Site::search_history`] looks for.
+#[derive(Clone, Copy)]
+pub(super) struct HistoryQuery<'a> {
+    pub ignored_blob: Option<&'a BlobRef>,
+    /// Content that a path has first held in or after this [epoch](Site::find_epoch) need not count.
+    pub end_epoch: u64,
+    /// Only resolutions with at least this many symlinks count.
+    pub min_symlink_count: usize,
+    /// Long paths and targets take further steps. Commits before catalog format 4 depend on the counts
+    /// without them.
+    pub counts_bytes: bool,
+}
+
+impl HistoryQuery<'_> {
+    pub const ANY_CONTENT: Self = Self {
+        ignored_blob: None,
+        end_epoch: u64::MAX,
+        min_symlink_count: 0,
+        counts_bytes: true,
+    };
+}
+
+/// Each of these can err only toward `true`.
+impl CatalogState {
+    /// Whether the request path of a file may ever have been answered with other content.
+    pub fn has_held_other_content(&self, path: impl AsRef<[u8]>) -> bool {
+        match self.resolve(&path) {
+            Resolution::File(file) => self.has_held_other_content_than(path, &file.blob),
+            _ => true,
+        }
+    }
+
+    /// Like [`Self::has_held_other_content`], for any `blob`, and also if `path` is absent now.
+    pub fn has_held_other_content_than(&self, path: impl AsRef<[u8]>, blob: &BlobRef) -> bool {
+        let query = HistoryQuery {
+            ignored_blob: Some(blob),
+            ..HistoryQuery::ANY_CONTENT
+        };
+        self.site.search_history(path.as_ref(), query).may_match
+    }
+
+    /// Whether the request path may ever have been a file or a directory.
+    pub fn has_held_content(&self, path: impl AsRef<[u8]>) -> bool {
+        self.has_held_content_before(path, u64::MAX)
+    }
+
+    /// Whether the request path may have been a file or a directory before `end_date`.
+    pub fn has_held_content_before(&self, path: impl AsRef<[u8]>, end_date: u64) -> bool {
+        (self
+            .site
+            .search_history(path.as_ref(), self.create_history_query(end_date)))
+        .may_match
+    }
+
+    /// Whether the request path may have been a file before `end_date`, within the recorded history.
+    pub fn has_held_file_before(&self, path: impl AsRef<[u8]>, end_date: u64) -> bool {
+        (self.site).has_held_file(path.as_ref(), self.create_history_query(end_date))
+    }
+
+    /// The whole epoch of the last second before `end_date` counts, so the first epoch always does.
+    fn create_history_query(&self, end_date: u64) -> HistoryQuery<'static> {
+        HistoryQuery {
+            end_epoch: self.site.find_epoch(end_date.saturating_sub(1)) + 1,
+            ..HistoryQuery::ANY_CONTENT
+        }
+    }
 }
 
 impl FormerContent {
+    /// `first_epoch` saturates, which is safe because an earlier one only makes more content count.
+    pub fn new(fingerprint: u64, date: u64, first_epoch: u64) -> Self {
+        Self {
+            fingerprint,
+            date_and_epoch: date | first_epoch.min(u64::MAX >> DATE_BITS) << DATE_BITS,
+        }
+    }
+
+    /// Returns the file's `Last-Modified`. It is zero for a directory and where it is unknown.
+    pub fn get_date(&self) -> u64 {
+        self.date_and_epoch & !(u64::MAX << DATE_BITS)
+    }
+
+    /// Returns the [epoch](Site::find_epoch) in which the path got its first file or directory.
+    pub fn get_first_epoch(&self) -> u64 {
+        self.date_and_epoch >> DATE_BITS
+    }
+
     pub fn matches(&self, content: &Content) -> bool {
         let fingerprint = self.fingerprint & !SEVERAL_CONTENTS;
         match content {
@@ -68,7 +165,7 @@ impl Site {
         // No path has a NUL byte, so this record is not that of any former content.
         let key = hash_path(&[path.as_bytes(), b"\0"].concat());
         let was_transparent = match old.tree.0.get_node(path.as_bytes()) {
-            Some(node) => node.is_symlink() && node.is_transparent(),
+            Some(node) => node.is_transparent(),
             None => old.former_contents.get(key).is_some(),
         };
         let has_other_history = || {
@@ -92,10 +189,7 @@ impl Site {
             }
             Some(_) => {}
             None => {
-                let record = FormerContent {
-                    fingerprint: SEVERAL_CONTENTS,
-                    date: 0,
-                };
+                let record = FormerContent::new(SEVERAL_CONTENTS, 0, 0);
                 Arc::make_mut(&mut self.former_contents).insert(key, record);
             }
         }
@@ -123,22 +217,19 @@ impl Site {
         let mut symlink_paths = Vec::new();
         let mut record_node = |path: &[u8], node: &Node| {
             let is_uncharged = node.get_expiry().is_none();
-            let (fingerprint, date) = match &node.kind {
-                Kind::File(blob, _) => (
-                    compute_fingerprint(blob),
-                    get_date(node).unwrap_or_default(),
-                ),
-                Kind::Directory(..) => (DIRECTORY_FINGERPRINT, 0),
-                Kind::Symlink(target, _) => {
+            let fingerprint = match &node.kind {
+                Kind::File(blob, ..) => compute_fingerprint(blob),
+                Kind::Directory(..) => DIRECTORY_FINGERPRINT,
+                Kind::Symlink(target, ..) => {
                     usage.symlink_size +=
                         i64::from(is_uncharged) * HistoryUsage::measure_symlink(path, target);
                     return symlink_paths.push(CatalogPath::from_tree(path));
                 }
             };
-            usage.path_count += u64::from(
-                self.record_former_content(path, FormerContent { fingerprint, date })
-                    && is_uncharged,
-            );
+            let date = get_date(node).unwrap_or_default();
+            let content = FormerContent::new(fingerprint, date, self.find_epoch(node.created));
+            usage.path_count +=
+                u64::from(self.record_former_content(path, content) && is_uncharged);
         };
         record_node(path.as_bytes(), node);
         if let Some(directory) = node.as_directory() {
@@ -156,76 +247,56 @@ impl Site {
     fn record_former_content(&mut self, path: &[u8], mut content: FormerContent) -> bool {
         let path_hash = hash_path(path);
         let earlier = self.former_contents.get(path_hash).copied();
-        if earlier.is_some_and(|earlier| earlier.fingerprint != content.fingerprint) {
-            content.fingerprint |= SEVERAL_CONTENTS;
+        if let Some(earlier) = earlier {
+            if earlier.fingerprint != content.fingerprint {
+                content.fingerprint |= SEVERAL_CONTENTS;
+            }
+            let first_epoch = content.get_first_epoch().min(earlier.get_first_epoch());
+            content = FormerContent::new(content.fingerprint, content.get_date(), first_epoch);
         }
         Arc::make_mut(&mut self.former_contents).insert(path_hash, content);
         earlier.is_none()
     }
 
-    /// Tells whether `request_path` may ever have returned anything but `ignored_blob`, and returns
-    /// the number of steps taken and that of the resolutions left unfinished.
-    ///
-    /// It resolves the path in every way that it could ever have resolved: each component is taken
-    /// both as a directory and as each symlink that has been there. Ignoring when each existed can
-    /// only turn `false` into `true`.
-    ///
-    /// With `counts_bytes`, long paths and targets take further steps. Commits before catalog format
-    /// 4 depend on the counts without them.
-    pub fn has_held_content(
-        &self,
-        request_path: &[u8],
-        ignored_blob: Option<&BlobRef>,
-        counts_bytes: bool,
-    ) -> (bool, usize, usize) {
-        self.search_history(request_path, ignored_blob, counts_bytes, 0)
-    }
-
-    /// Like [`Self::has_held_content`], for the resolutions with at least `min_symlink_count` symlinks.
-    pub fn search_history(
-        &self,
-        request_path: &[u8],
-        ignored_blob: Option<&BlobRef>,
-        counts_bytes: bool,
-        min_symlink_count: usize,
-    ) -> (bool, usize, usize) {
+    /// Tells whether `request_path` may ever have returned the content that `query` selects.
+    pub fn search_history(&self, request_path: &[u8], query: HistoryQuery) -> SearchResult {
         if self.min_date > 0 {
-            return (true, 0, 0);
+            return assume_match(0, 0);
         }
-        let ignored_fingerprint = ignored_blob.map(compute_fingerprint);
-        self.search_resolutions(request_path, counts_bytes, min_symlink_count, |path| {
-            let holds_content = match self.tree.0.get_node(path).map(|node| &node.kind) {
-                Some(Kind::File(blob, _)) => Some(blob) != ignored_blob,
+        let ignored_fingerprint = query.ignored_blob.map(compute_fingerprint);
+        self.search_resolutions(request_path, query, |path, node, former| {
+            let holds_content = match node.map(|node| &node.kind) {
+                Some(Kind::File(blob, ..)) => Some(blob) != query.ignored_blob,
                 Some(Kind::Directory(..)) => true,
                 Some(Kind::Symlink(..)) | None => path.is_empty(),
             };
-            let former = self.former_contents.get(hash_path(path));
             holds_content
                 || former.is_some_and(|former| Some(former.fingerprint) != ignored_fingerprint)
         })
     }
 
-    /// Like [`Self::has_held_content`], for files only, and only within the recorded history.
-    pub fn has_held_file(&self, request_path: &[u8]) -> bool {
-        let is_match = |path: &[u8]| {
-            let node = self.tree.0.get_node(path);
-            let former = self.former_contents.get(hash_path(path));
+    /// Like [`Self::search_history`], for files only, and only within the recorded history.
+    fn has_held_file(&self, request_path: &[u8], query: HistoryQuery) -> bool {
+        let result = self.search_resolutions(request_path, query, |_, node, former| {
             node.is_some_and(|node| matches!(node.kind, Kind::File(..)))
                 || former.is_some_and(|former| former.fingerprint != DIRECTORY_FINGERPRINT)
-        };
-        self.search_resolutions(request_path, true, 0, is_match).0
+        });
+        result.may_match
     }
 
-    /// Like [`Self::search_history`], for a resolved path that satisfies `is_match`.
+    /// Calls `is_match` with each path to which `request_path` could ever have resolved, and with its node
+    /// and former content before `query.end_epoch`.
+    ///
+    /// Each component is taken both as a directory and as each symlink that has been there. Ignoring when
+    /// each existed can only add matches.
     fn search_resolutions(
         &self,
         request_path: &[u8],
-        counts_bytes: bool,
-        min_symlink_count: usize,
-        is_match: impl Fn(&[u8]) -> bool,
-    ) -> (bool, usize, usize) {
+        query: HistoryQuery,
+        is_match: impl Fn(&[u8], Option<&Node>, Option<&FormerContent>) -> bool,
+    ) -> SearchResult {
         let mut step_count = 0;
-        let count_steps = |length: usize| usize::from(counts_bytes) * length / BYTES_PER_STEP;
+        let count_steps = |length: usize| usize::from(query.counts_bytes) * length / BYTES_PER_STEP;
         // Linked lists of components with shared tails. Each item has the index of the next.
         let mut names = Vec::new();
         // A pending walk follows a target from a directory, and then a list in `names`.
@@ -235,20 +306,20 @@ impl Site {
             // Splitting reads single bytes, so it is slower than copying or comparing.
             step_count += count_steps(directory.len() + 4 * target.len());
             if step_count > MAX_HISTORY_STEPS {
-                return (true, step_count, walks.len());
+                return assume_match(step_count, walks.len());
             }
             directory[..].clone_into(&mut path);
             for name in split_path(target).rev() {
                 names.push((name, next_index));
                 next_index = Some(names.len() - 1);
             }
-            step_count += usize::from(counts_bytes && next_index.is_none());
+            step_count += usize::from(query.counts_bytes && next_index.is_none());
             while let Some(index) = next_index {
                 let name;
                 (name, next_index) = names[index];
                 step_count += 1 + count_steps(path.len());
                 if step_count + walks.len() > MAX_HISTORY_STEPS {
-                    return (true, step_count, walks.len());
+                    return assume_match(step_count, walks.len());
                 }
                 if name == b".." {
                     if path.is_empty() {
@@ -264,20 +335,36 @@ impl Site {
                 {
                     // More than `MAX_HISTORY_STEPS` pending walks end the search.
                     let skipped_count = targets.len().saturating_sub(2 * MAX_HISTORY_STEPS);
-                    step_count += usize::from(counts_bytes) * skipped_count;
+                    step_count += usize::from(query.counts_bytes) * skipped_count;
                     let directory = Rc::<[u8]>::from(&path[..parent_length]);
                     for (target, ()) in targets.iter().skip(skipped_count) {
                         walks.push((directory.clone(), target, next_index, symlink_count + 1));
                     }
                 }
             }
-            if symlink_count < min_symlink_count {
+            if symlink_count < query.min_symlink_count {
                 continue;
             }
-            if is_match(&path) {
-                return (true, step_count, walks.len());
+            let node = (self.tree.0.get_node(&path))
+                .filter(|node| self.find_epoch(node.created) < query.end_epoch);
+            let former = (self.former_contents.get(hash_path(&path)))
+                .filter(|former| former.get_first_epoch() < query.end_epoch);
+            if is_match(&path, node, former) {
+                return assume_match(step_count, walks.len());
             }
         }
-        (false, step_count, 0)
+        SearchResult {
+            may_match: false,
+            step_count,
+            unfinished_count: 0,
+        }
+    }
+}
+
+fn assume_match(step_count: usize, unfinished_count: usize) -> SearchResult {
+    SearchResult {
+        may_match: true,
+        step_count,
+        unfinished_count,
     }
 }

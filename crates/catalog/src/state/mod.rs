@@ -58,7 +58,7 @@ pub use records::{
     history_usage::HistoryUsage,
     read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups},
     request_order::OrderedCommand,
-    site_settings::{SettingsUpdate, UrlAction, UrlRule, UrlRules},
+    site_settings::{RulePeriod, SettingsUpdate, UrlAction, UrlRule, UrlRules},
 };
 pub use resolve::{Listing, ListingChild, ListingEntry, Resolution, ResolvedFile};
 use versions::History;
@@ -107,32 +107,6 @@ impl CatalogState {
         self.site
             .resolve(path.as_ref())
             .unwrap_or(Resolution::NotFound)
-    }
-
-    /// Whether the request path of a file may ever have been answered with other content. It can
-    /// err only toward `true`.
-    pub fn has_held_other_content(&self, path: impl AsRef<[u8]>) -> bool {
-        match self.resolve(&path) {
-            Resolution::File(file) => self.has_held_other_content_than(path, &file.blob),
-            _ => true,
-        }
-    }
-
-    /// Like [`Self::has_held_other_content`], for any `blob`, and also if `path` is absent now.
-    pub fn has_held_other_content_than(&self, path: impl AsRef<[u8]>, blob: &BlobRef) -> bool {
-        self.site
-            .has_held_content(path.as_ref(), Some(blob), true)
-            .0
-    }
-
-    /// Whether the request path may ever have been a file or a directory.
-    pub fn has_held_content(&self, path: impl AsRef<[u8]>) -> bool {
-        self.site.has_held_content(path.as_ref(), None, true).0
-    }
-
-    /// Whether the request path may have been a file within the recorded history.
-    pub fn has_held_file(&self, path: impl AsRef<[u8]>) -> bool {
-        self.site.has_held_file(path.as_ref())
     }
 
     pub fn is_revoked(&self, edge: &str) -> bool {

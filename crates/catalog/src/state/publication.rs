@@ -360,10 +360,6 @@ impl CatalogState {
             self.store_publication(id, publication)?;
             return Err(self.describe_conflict(id));
         }
-        if self.records.settings.first_commit_date.is_none() {
-            self.records.settings.first_commit_date =
-                Some(time.min(MAX_CLOCK_TIME).max(self.get_latest_date()));
-        }
         let archive_changes = std::mem::take(&mut draft.archive_changes);
         let published_archive = (archive_changes.named.as_ref().or(prefix))
             .filter(|_| provenance.is_archive)

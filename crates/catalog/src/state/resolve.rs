@@ -4,7 +4,7 @@
 //! visits. Whenever a generation changes the result, the first node at which the two resolutions
 //! diverge is new in that generation, so the change date exceeds every date served before. It is
 //! therefore always safe as `Last-Modified`. Two records replace it with a better date:
-//! [`Node::date`] for a file's own path, and [`symlink_dates`](super::symlink_dates) for a path
+//! [`FileDate`](super::tree::FileDate) for a file's own path, and [`symlink_dates`](super::symlink_dates) for a path
 //! through a symlink that has a history.
 
 use std::sync::Arc;
@@ -105,7 +105,7 @@ impl<'a> Walk<'a> {
             site,
             directories: SmallVec::new(),
             file: None,
-            changed_at: site.min_date,
+            changed_at: site.get_min_file_date(),
             symlink_count: 0,
             detour: None,
             remaining_step_count: usize::MAX,
@@ -156,9 +156,9 @@ impl<'a> Walk<'a> {
                 detour.changed_at = detour.changed_at.max(node.created);
             }
             match &node.kind {
-                Kind::File(blob, _) => self.file = Some((blob, node)),
+                Kind::File(blob, ..) => self.file = Some((blob, node)),
                 Kind::Directory(directory, _) => self.directories.push((name, directory)),
-                Kind::Symlink(target, _) => {
+                Kind::Symlink(target, ..) => {
                     self.symlink_count += 1;
                     if self.symlink_count > MAX_SYMLINK_COUNT || target.starts_with(b"/") {
                         return None;
@@ -200,7 +200,7 @@ impl<'a> Walk<'a> {
             None => file.get_file_date(),
             Some(detour) => self.site.get_detour_date(detour, file),
         };
-        date.max(self.site.min_date)
+        date.max(self.site.get_min_file_date())
     }
 }
 
@@ -229,9 +229,7 @@ impl Site {
             directory
         };
         Some(Resolution::Directory(Listing {
-            last_modified: (walk.changed_at.max(scope.modified))
-                .max(self.takedowns_changed_at)
-                .max(self.settings_changed_at),
+            last_modified: (walk.changed_at.max(scope.modified)).max(self.get_min_listing_date()),
             site: self.clone(),
             path: path.into(),
             directory: directory.clone(),
@@ -264,7 +262,7 @@ impl Listing {
         let resolve_child = move |name: &'a [u8], node: &'a Node, step_count: &mut usize| {
             let parent = parent.as_ref()?;
             let (blob, date) = match &node.kind {
-                Kind::File(blob, _) if has_own_dates => (Some(blob), node.get_file_date()),
+                Kind::File(blob, ..) if has_own_dates => (Some(blob), node.get_file_date()),
                 Kind::Directory(directory, _) => (None, directory.modified),
                 Kind::File(..) | Kind::Symlink(..) => {
                     let walk = parent.clone().follow_limited_path(name, step_count)?;
@@ -277,7 +275,7 @@ impl Listing {
             let entry = ListingEntry {
                 name,
                 size: blob.map(|blob| blob.size),
-                last_modified: date.max(site.min_date),
+                last_modified: date.max(site.get_min_file_date()),
             };
             (blob.is_none_or(|blob| !site.takedowns.contains(blob))).then_some(entry)
         };

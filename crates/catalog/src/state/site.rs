@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -29,13 +30,45 @@ pub(super) struct Site {
     /// Zero, or after a loss of history a date above all that the lost generations can have had.
     /// No response has an earlier date.
     pub min_date: u64,
+    pub migration: MigrationDates,
+    /// The first date after the migration to catalog format 7, and then that of each change of the settings.
+    pub epoch_dates: Arc<Vec<u64>>,
+}
+
+/// The bounds with which the migration to catalog format 7 has retired earlier dates, or zero.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct MigrationDates {
+    /// No listing has an earlier date.
+    pub min_listing_date: u64,
+    /// No response has an earlier date.
+    pub min_file_date: u64,
 }
 
 impl Site {
     pub fn get_latest_date(&self) -> u64 {
-        (self.tree.0.modified.max(self.min_date))
-            .max(self.takedowns_changed_at)
-            .max(self.settings_changed_at)
+        self.tree.0.modified.max(self.get_min_listing_date())
+    }
+
+    /// Returns the number of the period between two changes of the settings that contains `date`.
+    ///
+    /// Epoch 0 is all the time before the migration. Its content always counts as a URL's history, because
+    /// release 0.4.0 has served dates that depend on it, and a URL's date must not go back.
+    pub fn find_epoch(&self, date: u64) -> u64 {
+        self.epoch_dates.partition_point(|start| *start <= date) as u64
+    }
+
+    /// No response has an earlier date, because such a date may have been served with unknown content.
+    pub fn get_min_file_date(&self) -> u64 {
+        self.min_date.max(self.migration.min_file_date)
+    }
+
+    /// Returns the date of the last change that can affect every listing.
+    pub fn get_min_listing_date(&self) -> u64 {
+        (self
+            .get_min_file_date()
+            .max(self.migration.min_listing_date))
+        .max(self.takedowns_changed_at)
+        .max(self.settings_changed_at)
     }
 
     pub fn is_immutable(&self, path: &[u8]) -> bool {

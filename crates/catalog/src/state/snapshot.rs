@@ -47,7 +47,7 @@ impl StoredNode {
             entry: node.to_entry(),
             created: node.created,
             modified_after_creation: node.get_modified().wrapping_sub(node.created),
-            date: node.date,
+            date: node.encode_date(),
             sha256: node.get_sha256(),
         }
     }
@@ -55,7 +55,8 @@ impl StoredNode {
     /// A directory keeps the children that `tree` has at `path`.
     fn into_node(self, tree: &Tree, path: &[u8]) -> Node {
         let mut node = Node::new(self.entry, self.created);
-        (node.date, node.sha256) = (self.date, self.sha256.unwrap_or_default());
+        node.decode_date(self.date);
+        node.sha256 = self.sha256.unwrap_or_default();
         if let Kind::Directory(directory, _) = &mut node.kind {
             if let Some(existing) = tree.0.get_node(path).and_then(Node::as_directory) {
                 *directory = existing.clone();
@@ -65,6 +66,15 @@ impl StoredNode {
         }
         node
     }
+}
+
+/// Hashes are random, so their variable-length encoding would be longer than their bytes.
+#[derive(Serialize, Deserialize)]
+struct StoredFormerContent {
+    path_hash: [u8; 8],
+    fingerprint: [u8; 8],
+    date: u64,
+    first_epoch: u64,
 }
 
 /// A retained content's tree follows it.
@@ -157,15 +167,27 @@ impl<W: Write> BatchWriter<W> {
             takedowns_changed_at,
             settings_changed_at,
             min_date,
+            migration,
+            epoch_dates,
         } = site;
         self.write_tree(tree, &Tree::default())?;
-        self.write_value(&(immutable_prefixes, holds, takedowns))?;
-        self.write_value(&(takedowns_changed_at, settings_changed_at, min_date))?;
-        // Hashes are random, so their variable-length encoding would be longer.
-        self.write_items(former_contents.iter().map(|(path_hash, former)| {
-            let hashes = [*path_hash, former.fingerprint].map(u64::to_le_bytes);
-            (hashes, former.date)
-        }))?;
+        self.write_value(&(immutable_prefixes, holds, takedowns, epoch_dates))?;
+        self.write_value(&(
+            takedowns_changed_at,
+            settings_changed_at,
+            min_date,
+            migration,
+        ))?;
+        self.write_items(
+            former_contents
+                .iter()
+                .map(|(path_hash, former)| StoredFormerContent {
+                    path_hash: path_hash.to_le_bytes(),
+                    fingerprint: former.fingerprint.to_le_bytes(),
+                    date: former.get_date(),
+                    first_epoch: former.get_first_epoch(),
+                }),
+        )?;
         for (path, targets) in symlink_targets.iter() {
             self.write_value(&Some(path))?;
             self.write_items(targets.iter().map(|(target, ())| target))?;
@@ -233,16 +255,23 @@ impl<R: Read> BatchReader<R> {
             tree: self.read_tree(&Tree::default())?,
             ..Site::default()
         };
-        (site.immutable_prefixes, site.holds, site.takedowns) = self.read_value()?;
+        (
+            site.immutable_prefixes,
+            site.holds,
+            site.takedowns,
+            site.epoch_dates,
+        ) = self.read_value()?;
         (
             site.takedowns_changed_at,
             site.settings_changed_at,
             site.min_date,
+            site.migration,
         ) = self.read_value()?;
         let former_contents = Arc::make_mut(&mut site.former_contents);
-        self.read_items(|_, (hashes, date): ([[u8; 8]; 2], u64)| {
-            let [path_hash, fingerprint] = hashes.map(u64::from_le_bytes);
-            former_contents.insert(path_hash, FormerContent { fingerprint, date });
+        self.read_items(|_, stored: StoredFormerContent| {
+            let fingerprint = u64::from_le_bytes(stored.fingerprint);
+            let content = FormerContent::new(fingerprint, stored.date, stored.first_epoch);
+            former_contents.insert(u64::from_le_bytes(stored.path_hash), content);
             Ok(())
         })?;
         while let Some(path) = self.read_value()? {

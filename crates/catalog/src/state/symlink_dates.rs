@@ -20,12 +20,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CatalogPath,
+    history::HistoryQuery,
     limits::MAX_PREFIX_COUNT,
     path::push_component,
     resolve::{Detour, Walk},
     site::Site,
     sorted_map::SortedMap,
-    tree::{Kind, Node},
+    tree::{FileDate, Kind, Node},
 };
 
 /// Bounds one commit's optional work, for which responses wait: comparing paths that are not
@@ -43,7 +44,7 @@ pub(super) struct TrackingLimits<'a> {
     /// Its symlinks are compared first, and at most `MAX_PREFIX_COUNT` of them are tracked.
     pub own_prefix: &'a CatalogPath,
     pub max_step_count: usize,
-    /// For [`Site::has_held_content`]. It is set from catalog format 4.
+    /// See [`HistoryQuery::counts_bytes`].
     pub counts_bytes: bool,
 }
 
@@ -128,7 +129,7 @@ impl Site {
             Arc::make_mut(&mut self.symlink_dates).remove(path);
             if is_present && !is_symlink {
                 for (path, record) in comparison.compare_path(self, path).unwrap_or_default() {
-                    self.set_file_date(&path, record.date);
+                    self.set_file_date(&path, FileDate::new(record.date));
                 }
             }
         }
@@ -161,25 +162,28 @@ impl Site {
     pub fn set_dates_below_former_symlinks(
         &mut self,
         old: &Self,
-        dates: &SortedMap<CatalogPath, u64>,
+        dates: &SortedMap<CatalogPath, FileDate>,
     ) {
         let mut total_step_count = 0;
         for (path, date) in dates.iter() {
-            let (has_held_content, step_count, unfinished_count) =
-                old.search_history(path.as_bytes(), None, true, 1);
-            if !has_held_content {
+            let query = HistoryQuery {
+                min_symlink_count: 1,
+                ..HistoryQuery::ANY_CONTENT
+            };
+            let result = old.search_history(path.as_bytes(), query);
+            if !result.may_match {
                 self.set_file_date(path.as_bytes(), *date);
             }
-            total_step_count += 1 + step_count + unfinished_count;
+            total_step_count += 1 + result.step_count + result.unfinished_count;
             if total_step_count > MAX_STEP_COUNT {
                 break;
             }
         }
     }
 
-    fn set_file_date(&mut self, path: &[u8], date: u64) {
+    fn set_file_date(&mut self, path: &[u8], date: FileDate) {
         if let Some(mut node) = self.tree.0.get_node(path).cloned() {
-            node.date = date;
+            node.set_file_date(date);
             Arc::make_mut(&mut self.tree.0).set_node(path, Some(node), 0);
         }
     }
@@ -291,7 +295,8 @@ impl Comparison<'_> {
             {}
             // Most files of a new snapshot end here.
             if let Some((_, old_node)) = old_children.next_if(|(old_name, _)| old_name == name)
-                && let (Kind::File(old_blob, _), Kind::File(blob, _)) = (&old_node.kind, &node.kind)
+                && let (Kind::File(old_blob, ..), Kind::File(blob, ..)) =
+                    (&old_node.kind, &node.kind)
                 && (old_blob, old_node.get_file_date()) == (blob, node.get_file_date())
             {
                 continue;
@@ -369,14 +374,17 @@ impl Comparison<'_> {
         if !self.take_steps(1) {
             return true;
         }
-        let (has_held_content, mut step_count, unfinished_count) =
-            self.old
-                .has_held_content(&self.path, None, self.counts_bytes);
+        let query = HistoryQuery {
+            counts_bytes: self.counts_bytes,
+            ..HistoryQuery::ANY_CONTENT
+        };
+        let result = self.old.search_history(&self.path, query);
+        let mut step_count = result.step_count;
         if self.remaining_total_step_count.is_some() {
-            step_count += unfinished_count;
+            step_count += result.unfinished_count;
         }
         self.take_steps(step_count / 16);
-        has_held_content
+        result.may_match
     }
 
     fn take_steps(&mut self, count: usize) -> bool {

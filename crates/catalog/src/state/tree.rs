@@ -44,22 +44,41 @@ pub(super) struct Directory {
 /// The encoded [`PathExpiry`] is repeated in each variant, where it occupies the discriminant's padding.
 #[derive(Clone)]
 pub(super) enum Kind {
-    File(BlobRef, Option<NonZeroU32>),
-    Symlink(Box<[u8]>, Option<NonZeroU32>),
+    File(BlobRef, FileDate, Option<NonZeroU32>),
+    Symlink(Box<[u8]>, SymlinkHistory, Option<NonZeroU32>),
     Directory(Arc<Directory>, Option<NonZeroU32>),
 }
 
-/// Stands for Unix time 0 in [`Node::date`].
-pub(super) const UNIX_EPOCH_DATE: u64 = u64::MAX;
+/// A file's `Last-Modified` at its own path, in the encoding of snapshots.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct FileDate(u64);
+
+impl FileDate {
+    /// The file has its node's `created` date, which the commit can still raise.
+    pub const CREATION: Self = Self(0);
+    pub const UNIX_EPOCH: Self = Self(u64::MAX);
+
+    /// A `unix_time` of zero gives [`Self::CREATION`], which is always safe.
+    pub fn new(unix_time: u64) -> Self {
+        Self(unix_time)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SymlinkHistory {
+    /// The symlink is the only thing that its path has ever been. Paths through it have returned only
+    /// what their targets have, so they can take their targets' dates.
+    Transparent,
+    /// Paths through it may have returned other content, and have the dates of
+    /// [`symlink_dates`](super::symlink_dates).
+    Opaque,
+}
 
 #[derive(Clone)]
 pub(super) struct Node {
     pub kind: Kind,
     /// Date since which the name has held this blob, this target or a directory.
     pub created: u64,
-    /// For a file, its `Last-Modified`, or zero to use `created`. For a symlink, see
-    /// [`Self::is_transparent`].
-    pub date: u64,
     /// All zero if it is unknown.
     pub sha256: [u8; 32],
 }
@@ -68,8 +87,8 @@ impl Node {
     pub fn new(entry: Entry, created: u64) -> Self {
         let expiry = entry.expiry.map(NonZeroU32::from);
         let kind = match entry.content {
-            Content::File(blob) => Kind::File(blob, expiry),
-            Content::Symlink(target) => Kind::Symlink(target, expiry),
+            Content::File(blob) => Kind::File(blob, FileDate::CREATION, expiry),
+            Content::Symlink(target) => Kind::Symlink(target, SymlinkHistory::Opaque, expiry),
             Content::Directory => {
                 let directory = Directory {
                     modified: created,
@@ -81,16 +100,43 @@ impl Node {
         Self {
             kind,
             created,
-            date: 0,
             sha256: [0; 32],
         }
     }
 
     pub fn get_file_date(&self) -> u64 {
-        match self.date {
-            0 => self.created,
-            UNIX_EPOCH_DATE => 0,
-            date => date,
+        self.get_own_date().unwrap_or(self.created)
+    }
+
+    /// Returns `None` unless this is a file whose date does not follow `created`.
+    pub fn get_own_date(&self) -> Option<u64> {
+        match self.kind {
+            Kind::File(_, FileDate::CREATION, _) | Kind::Symlink(..) | Kind::Directory(..) => None,
+            Kind::File(_, FileDate::UNIX_EPOCH, _) => Some(0),
+            Kind::File(_, FileDate(date), _) => Some(date),
+        }
+    }
+
+    /// Has no effect on anything but a file.
+    pub fn set_file_date(&mut self, new_date: FileDate) {
+        if let Kind::File(_, date, _) = &mut self.kind {
+            *date = new_date;
+        }
+    }
+
+    /// Returns the integer in which snapshots store a [`FileDate`] or a [`SymlinkHistory`].
+    pub fn encode_date(&self) -> u64 {
+        match self.kind {
+            Kind::File(_, FileDate(date), _) => date,
+            Kind::Symlink(..) | Kind::Directory(..) => self.is_transparent().into(),
+        }
+    }
+
+    /// Reverses [`Self::encode_date`] on a new node.
+    pub fn decode_date(&mut self, encoded_date: u64) {
+        self.set_file_date(FileDate(encoded_date));
+        if encoded_date != 0 {
+            self.set_transparent();
         }
     }
 
@@ -98,14 +144,15 @@ impl Node {
         (self.sha256 != [0; 32]).then_some(self.sha256)
     }
 
-    /// A transparent symlink is the only thing that its path has ever been. Paths through it have
-    /// returned only what their targets have, so they can take their targets' dates.
     pub fn is_transparent(&self) -> bool {
-        self.date != 0
+        matches!(self.kind, Kind::Symlink(_, SymlinkHistory::Transparent, _))
     }
 
+    /// Has no effect on anything but a symlink.
     pub fn set_transparent(&mut self) {
-        self.date = 1;
+        if let Kind::Symlink(_, history, _) = &mut self.kind {
+            *history = SymlinkHistory::Transparent;
+        }
     }
 
     fn replace_date(&mut self, old_date: u64, new_date: u64) {
@@ -119,8 +166,8 @@ impl Node {
 
     pub fn to_entry(&self) -> Entry {
         let content = match &self.kind {
-            Kind::File(blob, _) => Content::File(*blob),
-            Kind::Symlink(target, _) => Content::Symlink(target.clone()),
+            Kind::File(blob, ..) => Content::File(*blob),
+            Kind::Symlink(target, ..) => Content::Symlink(target.clone()),
             Kind::Directory(..) => Content::Directory,
         };
         Entry {
@@ -130,7 +177,7 @@ impl Node {
     }
 
     pub fn get_expiry(&self) -> Option<PathExpiry> {
-        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
+        let (Kind::File(.., expiry) | Kind::Symlink(.., expiry) | Kind::Directory(_, expiry)) =
             self.kind;
         expiry.map(PathExpiry::from)
     }
@@ -145,7 +192,7 @@ impl Node {
     }
 
     pub fn with_expiry(mut self, new_expiry: Option<PathExpiry>) -> Self {
-        let (Kind::File(_, expiry) | Kind::Symlink(_, expiry) | Kind::Directory(_, expiry)) =
+        let (Kind::File(.., expiry) | Kind::Symlink(.., expiry) | Kind::Directory(_, expiry)) =
             &mut self.kind;
         *expiry = new_expiry.map(NonZeroU32::from);
         self
@@ -169,7 +216,7 @@ impl Node {
 
     fn get_totals(&self) -> Totals {
         let mut totals = match &self.kind {
-            Kind::File(blob, _) => Totals {
+            Kind::File(blob, ..) => Totals {
                 file_count: 1,
                 byte_count: blob.size,
                 expiring_count: 0,
@@ -240,7 +287,7 @@ impl Directory {
             (
                 node.to_entry(),
                 node.created,
-                node.date,
+                node.encode_date(),
                 node.get_modified(),
             )
         };
@@ -460,7 +507,7 @@ impl Tree {
             .0
             .visit_differences(&old.0, &mut Vec::new(), &[], &mut |_, _, node| {
                 if let Some(Node {
-                    kind: Kind::File(blob, _),
+                    kind: Kind::File(blob, ..),
                     ..
                 }) = node
                 {
@@ -479,7 +526,7 @@ impl Tree {
     ) -> Vec<CatalogPath> {
         let (after, mut paths) = (Vec::from_iter(split_path(after.as_bytes())), Vec::new());
         let mut visit = |path: &[u8], _: Option<&Node>, node: Option<&Node>| {
-            if let Some(Kind::File(blob, _)) = node.map(|node| &node.kind)
+            if let Some(Kind::File(blob, ..)) = node.map(|node| &node.kind)
                 && blobs.contains(blob)
             {
                 paths.push(CatalogPath::from_tree(path));

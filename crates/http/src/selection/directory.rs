@@ -105,8 +105,7 @@ impl Selection<'_> {
 
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
         let etag = format_listing_etag(root, &listing);
-        // Before format 3, an origin of release 0.2.0 may serve this date with other markup.
-        let has_unique_markup = self.state.has_third_format();
+        let has_unique_markup = self.state.has_unique_listing_markup();
         let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),

@@ -18,7 +18,7 @@ use crate::{
     oci::MAX_MANIFEST_LENGTH,
     resume_guard::{Hazard, find_hazard},
     settings::{OverflowTarget, join_redirect},
-    url_history::{Source, UrlHistory},
+    url_history::{Source, UrlHistory, VisitedUrl},
 };
 
 /// Seconds by which a client's clock may be behind the origins'. Each file within it costs wget a
@@ -26,6 +26,9 @@ use crate::{
 const CLOCK_MARGIN: u64 = 300;
 /// Seconds by which a commit can follow the date of its publish.
 const COMMIT_MARGIN: u64 = 120;
+
+/// Other URLs of a file whose aliases are examined for one request before they count as changed.
+const MAX_OTHER_TARGET_COUNT: usize = 4;
 
 /// A file as one URL serves it.
 pub(super) struct Representation<'a> {
@@ -45,6 +48,8 @@ pub(super) struct Representation<'a> {
 struct AliasHistory {
     change_date: Option<u64>,
     is_guarded: bool,
+    /// The file's other URLs to which these aliases have led, whether or not they have had other content.
+    other_targets: Vec<VisitedUrl>,
 }
 
 /// Returns the entity tag without quotes. A client stores other bytes if it decodes the content.
@@ -62,8 +67,26 @@ pub(super) fn format_etag<'a>(
 
 impl Selection<'_> {
     pub(super) fn serve_file(&self, catalog_path: &[u8], mut file: ResolvedFile) -> Response {
-        let change_date = self.find_change_date(Source::Catalog(catalog_path, Some(&file.blob)));
-        let aliases = self.collect_alias_history(catalog_path, &file);
+        let history = self.collect_history();
+        let change_date =
+            history.find_change_date(self.state, Source::Catalog(catalog_path, Some(&file.blob)));
+        let mut aliases = self.collect_alias_history(catalog_path, &file);
+        self.add_other_targets(&history, catalog_path, &mut aliases.other_targets);
+        // A redirect to another URL of this file has passed on the date that the aliases of that URL gave it.
+        let has_inherited_date = |url: &VisitedUrl| {
+            let selection = self.select_url(&url.host, url.path.clone());
+            (selection
+                .collect_alias_history(catalog_path, &file)
+                .change_date)
+                .is_some()
+        };
+        if !aliases.other_targets.is_empty()
+            && self.state.has_held_other_content(catalog_path)
+            && (aliases.other_targets.len() > MAX_OTHER_TARGET_COUNT
+                || aliases.other_targets.iter().any(has_inherited_date))
+        {
+            aliases.change_date = aliases.change_date.max(Some(file.changed_at));
+        }
         if let Some(date @ 1..) = change_date.max(aliases.change_date) {
             // A source's modification time can precede `date`, even in a later publish.
             file.changed_at = file.changed_at.max(date);
@@ -101,32 +124,57 @@ impl Selection<'_> {
             .has_unexamined_targets
     }
 
+    /// Adds the other URLs of `catalog_path` to which the URL of `history` has redirected.
+    fn add_other_targets(
+        &self,
+        history: &UrlHistory,
+        catalog_path: &[u8],
+        targets: &mut Vec<VisitedUrl>,
+    ) {
+        for url in history.iterate_targets_at(catalog_path) {
+            let is_same = |host: &str, path: &[u8]| url.host == host && url.path == path;
+            if targets.len() <= MAX_OTHER_TARGET_COUNT
+                && !is_same(self.host, &self.target.path)
+                && !targets
+                    .iter()
+                    .any(|other| is_same(&other.host, &other.path))
+            {
+                targets.push(url.clone());
+            }
+        }
+    }
+
     fn collect_alias_history(&self, catalog_path: &[u8], file: &ResolvedFile) -> AliasHistory {
         let Some(aliases) = self.redirects.find_aliases(self.host, &self.target.path) else {
             return AliasHistory {
                 change_date: Some(self.state.get_settings_date()),
                 is_guarded: true,
+                other_targets: Vec::new(),
             };
         };
         let source = Source::Catalog(catalog_path, Some(&file.blob));
         let mut inherited = AliasHistory::default();
         for alias in aliases {
             let url = (alias.host, &alias.path[..]);
-            let find_date_before = |end_date| {
-                let history = UrlHistory::collect(
+            let collect_before = |end_date| {
+                UrlHistory::collect(
                     self.state,
                     self.settings,
                     self.request,
                     url,
                     alias.redirect_length,
                     end_date,
-                );
+                )
+            };
+            let find_date = |history: &UrlHistory| {
                 Some(
                     file.changed_at
                         .max(history.find_change_date(self.state, source)?),
                 )
             };
-            let Some(date) = find_date_before(u64::MAX) else {
+            let history = collect_before(u64::MAX);
+            self.add_other_targets(&history, catalog_path, &mut inherited.other_targets);
+            let Some(date) = find_date(&history) else {
                 continue;
             };
             // A client that has followed a former alias requests this URL for the rest of its run.
@@ -136,7 +184,7 @@ impl Selection<'_> {
                 u64::MAX => Some(date),
                 end_date
                     if file.changed_at < end_date
-                        && let Some(date) = find_date_before(end_date) =>
+                        && let Some(date) = find_date(&collect_before(end_date)) =>
                 {
                     Some(date)
                 }

@@ -88,7 +88,8 @@ impl Selection<'_> {
     }
 
     fn refuse_external_redirect(&self, destination: &str) -> Option<Response> {
-        let date = self.find_change_date(Source::External(destination))?;
+        let date = (self.find_change_date(Source::External(destination)))
+            .or(self.state.has_had_undated_settings().then_some(0))?;
         if let Some(hazard) = self.find_redirect_hazard(date, None) {
             return Some(hazard.create_response(self.client));
         }

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use http::{HeaderName, HeaderValue, StatusCode, Uri};
 use percent_encoding::percent_encode;
 use serde::Deserialize;
-use splitkey_catalog::state::{UrlAction, UrlRule};
+use splitkey_catalog::state::{FormatVersion, UrlAction, UrlRule};
 
 use super::{client::ClientOverride, normalize_host, pattern::Pattern};
 use crate::target::{Target, URL_ESCAPES};
@@ -214,21 +214,25 @@ impl Location {
         (self.pattern.as_deref().map(Pattern::compile).transpose()).context("key `pattern`")
     }
 
-    pub fn needs_third_format(&self) -> bool {
+    /// Returns the first catalog format whose origins can all parse this table.
+    pub fn get_required_format(&self) -> FormatVersion {
         let is_content_field = |name: &String| {
             matches!(
                 &*name.to_ascii_lowercase(),
                 "content-type" | "content-encoding"
             )
         };
-        self.pattern.is_some()
+        if self.overflow_redirect.is_some() || self.oci_manifests.is_some() || self.client.is_some()
+        {
+            FormatVersion::SEVENTH
+        } else if self.pattern.is_some()
             || matches!(self.index, Some(Index::Name(_) | Index::Names(_)))
             || self.headers.keys().any(is_content_field)
-    }
-
-    /// Whether the table has a key that an origin with only catalog format 6 cannot parse.
-    pub fn needs_seventh_format(&self) -> bool {
-        self.overflow_redirect.is_some() || self.oci_manifests.is_some() || self.client.is_some()
+        {
+            FormatVersion::THIRD
+        } else {
+            FormatVersion::SECOND
+        }
     }
 
     pub fn matches_host(&self, host: &str) -> bool {

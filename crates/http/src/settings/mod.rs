@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 use splitkey_catalog::state::{
-    CatalogState, MAX_DATE_LEAD, SettingsUpdate, UrlAction, UrlRule, UrlRules,
+    CatalogState, FormatVersion, MAX_DATE_LEAD, SettingsUpdate, UrlAction, UrlRule, UrlRules,
 };
 
 pub(super) use self::location::{OverflowTarget, Rules, join_redirect};
@@ -154,17 +154,18 @@ impl Settings {
         })
     }
 
-    /// Returns the roots by host name, or `None` if an origin that supports only catalog format 2 cannot
-    /// parse these settings.
-    pub fn into_second_format_roots(self) -> Option<BTreeMap<String, String>> {
-        let needs_third_format = self.iterate_locations().any(Location::needs_third_format);
-        (!needs_third_format).then_some(self.roots)
+    /// Returns the first catalog format whose origins can all parse these settings.
+    pub fn get_required_format(&self) -> FormatVersion {
+        let own_format = match self.plain_http_servers.is_empty() {
+            true => FormatVersion::SECOND,
+            false => FormatVersion::SEVENTH,
+        };
+        (self.iterate_locations().map(Location::get_required_format)).fold(own_format, Ord::max)
     }
 
-    /// Whether an origin that supports only catalog format 6 cannot parse these settings.
-    pub fn needs_seventh_format(&self) -> bool {
-        !self.plain_http_servers.is_empty()
-            || self.iterate_locations().any(Location::needs_seventh_format)
+    /// Returns the roots by host name.
+    pub fn into_roots(self) -> BTreeMap<String, String> {
+        self.roots
     }
 
     pub fn into_plain_http_servers(self) -> BTreeMap<String, String> {

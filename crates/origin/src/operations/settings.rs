@@ -49,15 +49,13 @@ async fn set_settings(
     // Until the log is replayed, the local state has an earlier format.
     (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
     (catalog.check_reserved_log_space(false).await).map_err(reject_as_unavailable)?;
-    if settings.needs_seventh_format() {
-        (catalog.require_format(FormatVersion::SEVENTH).await).map_err(reject_as_unavailable)?;
-    }
+    (catalog.require_format(settings.get_required_format()).await)
+        .map_err(reject_as_unavailable)?;
     let command = match catalog.require_format(FormatVersion::THIRD).await {
         Ok(()) => create_update(&catalog, &replicator, &text).await?,
-        Err(error) => ExtensionCommand::SetSiteSettings {
+        Err(_) => ExtensionCommand::SetSiteSettings {
             text: text.into(),
-            roots: (settings.into_second_format_roots())
-                .ok_or_else(|| reject_as_unavailable(error))?,
+            roots: settings.into_roots(),
         },
     };
     let command = catalog.attach_author(&author, Command::Extension(command));

@@ -66,7 +66,6 @@ impl FrozenState {
                 history: third.settings_history,
                 removed_rules: fifth.removed_rules,
                 root_history: second.root_history,
-                first_commit_date: sixth.first_commit_date,
             },
             accurate_dates: fifth.accurate_dates,
             durability_epoch: self.coordination.durability_epoch,

@@ -6,6 +6,7 @@
 
 mod command_formats;
 mod conversion;
+mod dates;
 mod frozen;
 mod history;
 
@@ -38,7 +39,7 @@ impl CatalogState {
     /// Returns an empty catalog in the latest format.
     pub fn new() -> Self {
         let mut state = Self::default();
-        state.raise_to_seventh_format();
+        state.migrate_to_live_format();
         state
     }
 
@@ -54,7 +55,7 @@ impl CatalogState {
         command: Command,
     ) -> ControlFlow<Outcome, Command> {
         if self.earlier_format.is_some() && command.get_format_version() >= FormatVersion::SEVENTH {
-            self.raise_to_seventh_format();
+            self.migrate_to_live_format();
         }
         let Some(mut earlier) = self.earlier_format.take() else {
             return ControlFlow::Continue(command);
@@ -75,13 +76,14 @@ impl CatalogState {
         ControlFlow::Break(outcome)
     }
 
-    pub(super) fn raise_to_seventh_format(&mut self) {
+    pub(super) fn migrate_to_live_format(&mut self) {
         if let Some(EarlierFormat { mut state, .. }) = self.earlier_format.take() {
             // The conversion needs what the raises to the earlier formats record. They reject nothing
             // that the conversion does not make conflict.
             let _ = Arc::make_mut(&mut state).apply(Command::RaiseFormat(FormatVersion::SIXTH));
             *self = Self::from_frozen(state.clone());
             (self.history, self.earlier_format) = (Arc::new(state.convert_history()), None);
+            self.record_migration_dates();
             self.rebuild_drafts(state.clone_base_trees());
         }
     }
@@ -138,20 +140,18 @@ impl CatalogState {
     pub fn list_lifted_blobs(&self) -> Arc<BTreeSet<BlobRef>> {
         let mut state = self.clone();
         if self.get_format_version() < FormatVersion::FIFTH {
-            state.raise_to_seventh_format();
+            state.migrate_to_live_format();
         }
         state.records.lifted_blobs
     }
 
-    pub fn has_third_format(&self) -> bool {
+    /// Whether no origin can serve a listing's date with the markup of release 0.2.0.
+    pub fn has_unique_listing_markup(&self) -> bool {
         self.get_format_version() >= FormatVersion::THIRD
     }
 
-    pub fn has_fifth_format(&self) -> bool {
-        self.get_format_version() >= FormatVersion::FIFTH
-    }
-
-    pub fn has_sixth_format(&self) -> bool {
+    /// Whether repeated uploads can be recorded without raising the format.
+    pub fn supports_repeated_uploads(&self) -> bool {
         self.get_format_version() >= FormatVersion::SIXTH
     }
 }

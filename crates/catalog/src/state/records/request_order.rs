@@ -48,7 +48,7 @@ impl CatalogState {
     /// Prepares the state for a new log. IDs are log positions, so those of the lost log would
     /// refuse every request until the new log has passed them.
     pub fn clear_request_order(&mut self) {
-        self.raise_to_seventh_format();
+        self.migrate_to_live_format();
         self.records.last_requests = LastRequests::default();
         self.records.request_authors = Arc::default();
     }

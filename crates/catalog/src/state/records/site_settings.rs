@@ -62,6 +62,15 @@ pub struct RuleStatus {
     pub changed_at: u64,
 }
 
+/// A current or former rule, with its last period in force.
+pub struct RulePeriod<'a> {
+    pub path: &'a [u8],
+    pub rule: &'a UrlRule,
+    /// Ends at `u64::MAX` for a current rule. If the start is unknown, the range is empty and lies at or
+    /// after the end.
+    pub dates: Range<u64>,
+}
+
 /// Every rule that the settings have had. This is never pruned.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SettingsHistory {
@@ -79,8 +88,6 @@ pub struct Settings {
     pub history: Arc<SettingsHistory>,
     pub removed_rules: Arc<RemovedRules>,
     pub root_history: Arc<RootHistory>,
-    /// The time of the first commit in format 6 or later, or the latest date before it if that is later.
-    pub first_commit_date: Option<u64>,
 }
 
 impl CatalogState {
@@ -100,16 +107,6 @@ impl CatalogState {
     pub fn has_had_undated_settings(&self) -> bool {
         !self.records.settings.root_history.is_empty()
             || (self.get_settings_date() == 0 && !self.records.settings.text.is_empty())
-    }
-
-    /// Returns a date after every response under settings of catalog format 2, if the site has had any.
-    pub fn get_undated_settings_end(&self) -> Option<u64> {
-        let date = self
-            .records
-            .settings
-            .first_commit_date
-            .unwrap_or(MAX_CLOCK_TIME);
-        self.has_had_undated_settings().then_some(date)
     }
 
     /// Iterates over the roots that `host` has had, while [`Self::get_settings_date`] is zero.
@@ -135,19 +132,28 @@ impl CatalogState {
         })
     }
 
-    /// Iterates over all current and former rules, each with its path and the dates of its last period in
-    /// force. That ends at `u64::MAX` for a current rule, and is empty if it is unknown.
-    pub fn iterate_all_url_rules(&self) -> impl Iterator<Item = (&[u8], &UrlRule, Range<u64>)> {
-        let rules_by_path = &self.records.settings.history.rules_by_path;
-        rules_by_path.iter().flat_map(move |(path, rules)| {
-            rules.iter().map(move |(rule, status)| {
-                let period = match status.is_active {
-                    true => status.changed_at..u64::MAX,
-                    false => (self.get_addition_dates(path, rule))
-                        .map_or(0..0, |[_, added_at]| added_at..status.changed_at),
-                };
-                (&path[..], rule, period)
-            })
+    pub fn iterate_all_rule_periods(&self) -> impl Iterator<Item = RulePeriod<'_>> {
+        let paths = self.records.settings.history.rules_by_path.keys();
+        paths.flat_map(|path| self.iterate_rule_periods(path))
+    }
+
+    /// Iterates over the current and former rules with exactly `path`.
+    pub fn iterate_rule_periods<'a>(
+        &'a self,
+        path: &'a [u8],
+    ) -> impl Iterator<Item = RulePeriod<'a>> {
+        let rules = self.records.settings.history.rules_by_path.get(path);
+        rules.into_iter().flatten().map(move |(rule, status)| {
+            let changed_at = status.changed_at;
+            let dates = match status.is_active {
+                true => changed_at..u64::MAX,
+                false => {
+                    (self.get_addition_dates(path, rule))
+                        .map_or(changed_at, |[_, added_at]| added_at)
+                        ..changed_at
+                }
+            };
+            RulePeriod { path, rule, dates }
         })
     }
 
@@ -214,13 +220,19 @@ impl CatalogState {
             }
         }
         history.changed_at = date;
-        Arc::make_mut(&mut self.site).settings_changed_at = date;
+        let site = Arc::make_mut(&mut self.site);
+        site.settings_changed_at = date;
+        Arc::make_mut(&mut site.epoch_dates).push(date);
         self.records.settings.text = update.text;
         Ok(self.generation)
     }
 }
 
 impl UrlRule {
+    pub fn matches_host(&self, host: &str) -> bool {
+        self.host.as_ref().is_none_or(|name| name == host)
+    }
+
     pub fn from_root(host: &str, root: &str) -> Self {
         Self {
             host: Some(host.into()),

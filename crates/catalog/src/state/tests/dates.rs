@@ -147,16 +147,24 @@ fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>)
 /// Interleaves publications to several prefixes, with symlinks between them, after some in format 1.
 /// A replica restarts from a snapshot before each commit. From seed 300, the format rises to 3 midway,
 /// and commits have too few steps for some symlinks. From seed 600, it rises to 5, from 700 to 6, and from 800 to 7.
+/// From seed 1400, the site has settings of format 2, so the migration advances every date.
 #[test]
 fn concurrent_publications_never_reuse_a_date() {
     let request_paths = list_request_paths();
     let mut concurrent_count = 0;
-    for seed in 0..1400 {
+    for seed in 0..1600 {
         let mut random = StdRng::seed_from_u64(seed);
         let (mut state, mut open_ids) = (build_state_in(FormatVersion::FIRST, &[""]), Vec::new());
         let mut responses: HashMap<&str, Vec<(String, u64)>> = HashMap::new();
         for step in 0..80 {
-            if seed >= 600 && step == 8 {
+            if seed >= 1400 && step == 8 {
+                let command = ExtensionCommand::SetSiteSettings {
+                    text: "# none".into(),
+                    roots: [].into(),
+                };
+                state.apply(Command::Extension(command)).unwrap();
+            }
+            if seed >= 600 && step == if seed < 1400 { 8 } else { 30 } {
                 let format = FormatVersion(5 + u64::from(seed >= 700) + u64::from(seed >= 800));
                 (state.apply(Command::RaiseFormat(format))).unwrap();
             }

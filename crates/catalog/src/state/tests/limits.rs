@@ -1,6 +1,7 @@
 //! What one publisher can do to the others in catalog format 3.
 
 use super::*;
+use crate::state::history::HistoryQuery;
 use crate::state::limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH};
 
 /// Repeats `pattern` with each index below `count` in place of `#`.
@@ -174,8 +175,13 @@ fn history_search_counts_the_bytes_of_targets_with_few_components() {
     for index in 0..300 {
         state.publish_below("", &format!("link->{}{index}", "./".repeat(2000)));
     }
+    let query = HistoryQuery {
+        counts_bytes: false,
+        ..HistoryQuery::ANY_CONTENT
+    };
+    let result = state.site.search_history(b"link/x", query);
     assert_eq!(
-        state.site.has_held_content(b"link/x", None, false),
+        (result.may_match, result.step_count, result.unfinished_count),
         (false, 602, 0)
     );
     assert!(state.has_held_content("link/x"));

@@ -113,7 +113,7 @@ impl<W: Write> BatchWriter<W> {
                     .take_while(|(left, right)| left == right)
                     .count();
                 path.clone_into(&mut previous_path);
-                let details = node.map(|node| (node.date, node.get_sha256()));
+                let details = node.map(|node| (node.encode_date(), node.get_sha256()));
                 let details = (details.filter(|details| *details != (0, None)))
                     .map(|(date, sha256)| Record::NodeDetails { date, sha256 });
                 let node = node.map(|node| StoredNode {
@@ -174,7 +174,7 @@ impl FrozenState {
         }
         for (path_hash, former) in self.site.former_contents.iter() {
             let [path_hash, fingerprint] = [*path_hash, former.fingerprint].map(u64::to_le_bytes);
-            writer.write_record(&match former.date {
+            writer.write_record(&match former.get_date() {
                 0 => Record::FormerContent(path_hash, fingerprint),
                 date => Record::DatedFormerContent(path_hash, fingerprint, date),
             })?;
@@ -258,7 +258,8 @@ impl FrozenState {
                 let node = node.map(|stored| {
                     let mut node = Node::new(stored.entry, stored.created);
                     let (date, sha256) = std::mem::take(&mut context.node_details);
-                    (node.date, node.sha256) = (date, sha256.unwrap_or_default());
+                    node.decode_date(date);
+                    node.sha256 = sha256.unwrap_or_default();
                     if let Kind::Directory(directory, _) = &mut node.kind {
                         if let Some(existing) =
                             context.tree.0.get_node(path).and_then(Node::as_directory)
@@ -298,7 +299,7 @@ impl FrozenState {
             Record::DatedFormerContent(path_hash, fingerprint, date) => {
                 let [path_hash, fingerprint] = [path_hash, fingerprint].map(u64::from_le_bytes);
                 Arc::make_mut(&mut site.former_contents)
-                    .insert(path_hash, FormerContent { fingerprint, date });
+                    .insert(path_hash, FormerContent::new(fingerprint, date, 0));
             }
             Record::SymlinkTargets(path, stored_targets) => {
                 let mut targets = SymlinkTargets::default();
