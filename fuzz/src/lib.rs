@@ -4,6 +4,7 @@
 mod catalog_snapshot;
 mod cidr_map;
 mod client_rules;
+mod expected_cluster;
 mod frames;
 mod http_request;
 mod join_token;
@@ -27,7 +28,7 @@ macro_rules! list_targets {
     };
 }
 
-pub static TARGETS: [Target; 9] = list_targets!(catalog_snapshot cidr_map client_rules frames http_request join_token manifest network_list verified_stream);
+pub static TARGETS: [Target; 10] = list_targets!(catalog_snapshot cidr_map client_rules expected_cluster frames http_request join_token manifest network_list verified_stream);
 
 #[test]
 fn targets_hold_on_mutations_of_their_seeds() {

@@ -62,6 +62,15 @@ impl Authority {
         pem::encode_config(&self.certificate, format)
     }
 
+    /// Returns the hash that [`Self::hash_issuer`] gives for the peers that this CA has certified.
+    pub fn compute_hash(&self) -> [u8; 32] {
+        blake3::hash(self.certificate.contents()).into()
+    }
+
+    pub fn hash_issuer(peer: &PeerIdentity) -> Option<[u8; 32]> {
+        Some(blake3::hash(peer.issuer.as_ref()?).into())
+    }
+
     pub fn has_issued(&self, peer: &PeerIdentity) -> bool {
         peer.issuer.as_deref() == Some(self.certificate.contents())
     }

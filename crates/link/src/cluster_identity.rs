@@ -154,12 +154,12 @@ impl ExpectedCluster {
 
     /// Returns the ALPN entry that follows the protocol's. The default has none, because release
     /// 0.4.0 refuses a second entry.
-    pub(crate) fn encode_alpn(&self) -> Option<Vec<u8>> {
+    pub fn encode_alpn(&self) -> Option<Vec<u8>> {
         let encoding = postcard::to_vec(self).expect("the type has a postcard encoding");
         (*self != Self::AnySite).then(|| [ALPN_PREFIX, &encoding].concat())
     }
 
-    pub(crate) fn decode_alpn(entry: &[u8]) -> Option<Self> {
+    pub fn decode_alpn(entry: &[u8]) -> Option<Self> {
         postcard::from_bytes_exact(entry.strip_prefix(ALPN_PREFIX)?).ok()
     }
 }

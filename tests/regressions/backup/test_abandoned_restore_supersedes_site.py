@@ -4,9 +4,11 @@ All three origins are down, so the operator restores a backup on one and runs it
 The operator stops the restored origin, continues with those two, and publishes. The two clusters never run together.
 Trigger: after a crash of all origins, the restored one starts too, and its connections to the others take 3 s longer.
 The others mark their own disks as damaged first, so H95's rule takes them for the replaced cluster.
-Expected: the confirmed version, or 503 as in release 0.3.0. Got: 200 with the backup's version, without any command.
+Expected: the confirmed version. Got: 200 with the backup's version, without any command.
 `--control` empties the restored disk before it returns. `--direct` delays no connection, so the outcome is a race.
-`--returned` (H95) starts the restored origin before the crash, so that it sees the site's quorum, and accepts no 503.
+`--returned` (H95) starts the restored origin before the crash, so that it sees the site's quorum.
+`--undeclared` omits the `recover --replace-site` that brings the edges back, so the restored cluster keeps the later
+epoch, and a refusal is right too.
 """
 
 import time
@@ -19,6 +21,7 @@ from regressions.support.consensus import ConsensusCluster
 from regressions.support.waiting import wait_until
 
 HAS_RETURNED = "--returned" in ARGUMENTS
+IS_DECLARED = IS_CONTROL or "--undeclared" not in ARGUMENTS
 
 
 def start_without_others(cluster, origins):
@@ -38,6 +41,7 @@ def kill_origins(cluster):
 
 @pytest.mark.bug("H95", "--returned")
 @pytest.mark.bug("L61")
+@pytest.mark.bug("L61", "--undeclared")
 def test_abandoned_restore_supersedes_site():
     with ConsensusCluster(3) as cluster:
         restored_origin, *intact_origins = cluster.origins
@@ -52,9 +56,11 @@ def test_abandoned_restore_supersedes_site():
         start_without_others(cluster, [restored_origin])
         kill_origins(cluster)
         start_without_others(cluster, intact_origins)
-        run_checked(cluster, "recover", "--accept-data-loss", "--replace-site")
+        if IS_DECLARED:
+            run_checked(cluster, "recover", "--accept-data-loss", "--replace-site")
         cluster.publish_files({"index": b"confirmed"})
-        require_condition(cluster.fetch_until_answered("/index", 20)[1] == b"confirmed", "the site does not serve")
+        if IS_DECLARED:
+            require_condition(cluster.fetch_until_answered("/index", 20)[1] == b"confirmed", "the site does not serve")
 
         if HAS_RETURNED:
             cluster.start_node(restored_origin)
@@ -74,7 +80,8 @@ def test_abandoned_restore_supersedes_site():
             proxy.is_sending.set()
         status, body, _ = cluster.fetch_until_answered("/index", 15)
         print(cluster.run_command("origins list").output)
-        require_condition(status != 0, f"the edge does not answer: {body}")
-    assert body == b"confirmed" or (status == 503 and not IS_CONTROL and not HAS_RETURNED), (
+        require_condition(status != 0 or not IS_DECLARED, f"the edge does not answer: {body}")
+    # The declared replacement outranks the restored disk, so only an undeclared one may need an operator.
+    assert body == b"confirmed" or (status in (0, 503) and not IS_DECLARED), (
         f"after a crash of all origins, /index, last published as b'confirmed', gets {status} {body[:24]!r}"
     )

@@ -10,6 +10,8 @@ import struct
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from regressions.support.cluster import Cluster, create_content, get_spare_port
 from regressions.support.commands import get_cluster_status, run_checked
 from regressions.support.http_client import fetch_path
@@ -193,6 +195,37 @@ def test_joined_edge_follows_a_rotation_of_the_ca(cluster):
     cluster.kill_node(edge)
     cluster.start_node(edge)
     cluster.wait_until_ready(edge)
+
+
+@pytest.mark.bug("X91")
+def test_token_ends_with_the_ca_of_its_author(cluster):
+    """CRED-4: whoever has the CA's key can sign an administrator's certificate, and invite an edge with it.
+
+    The token pins the CAs that its author knows, but only its holder checks that.
+    """
+    run_checked(cluster, "rotate-ca", "trust")
+    run_checked(cluster, "reload", config=cluster.origins[0]["config"])
+    token = invite_edge(cluster, "intruder")
+    for step in ("reissue", "finish"):
+        run_checked(cluster, "rotate-ca", step)
+        run_checked(cluster, "reload", config=cluster.origins[0]["config"])
+    assert_refused(cluster, token, "intruder", "CA", "--timeout=1s")
+    assert_joins(cluster, invite_edge(cluster, "partner"), "partner")
+
+
+@pytest.mark.bug("B140")
+def test_join_outlasts_a_loss_of_the_quorum():
+    """A restarted origin applies its log only with a quorum, so until then it knows no token."""
+    with Cluster(origin_count=3) as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
+        token, (*first_origins, last_origin) = invite_edge(cluster, "partner"), cluster.origins
+        for origin in cluster.origins:
+            cluster.kill_node(origin)
+        for origin in first_origins:
+            cluster.start_node(origin)
+        join = executor.submit(join_site, cluster, token, "partner", f"--timeout={TIMEOUT}s")
+        concurrent.futures.wait([join], timeout=6)
+        cluster.start_node(last_origin)
+        assert join.result().returncode == 0, join.result().stdout
 
 
 def test_client_without_a_certificate_gets_one_bounded_exchange(cluster):

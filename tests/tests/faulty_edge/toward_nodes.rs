@@ -62,6 +62,8 @@ struct Received {
     raw_length: usize,
     key_count: usize,
     tagged_length: u64,
+    /// The other frames that carry or name a response's content.
+    content_frame_count: usize,
     close_reason: Option<CloseReason>,
 }
 
@@ -80,11 +82,11 @@ fn receive_frames(link: &mut RawLink) -> io::Result<Received> {
             OriginFrame::InputCredit { .. }
             | OriginFrame::Status { .. }
             | OriginFrame::Demand(_)
-            | OriginFrame::Load(_)
-            | OriginFrame::Blob(_)
+            | OriginFrame::Load(_) => {}
+            OriginFrame::Blob(_)
             | OriginFrame::Holder { .. }
             | OriginFrame::FillHint(_)
-            | OriginFrame::Descriptor { .. } => {}
+            | OriginFrame::Descriptor { .. } => received.content_frame_count += 1,
             _ => panic!("the origin sent a frame that the edge did not ask for"),
         }
     }

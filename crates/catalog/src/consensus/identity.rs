@@ -1,6 +1,7 @@
 //! Gives the cluster its identity, raises its epoch, and checks it against what a peer expects.
 
 use std::{
+    collections::BTreeSet,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
 };
@@ -9,7 +10,7 @@ use anyhow::Context;
 use openraft::EntryPayload;
 use splitkey_link::{
     Checkpoint, ClusterId, ClusterIdentity, ClusterMismatch, Endpoint, ExpectedCluster,
-    LogPosition,
+    LogPosition, Role,
     cluster_follower::messages::{ClusterReport, PollCluster},
 };
 
@@ -146,9 +147,15 @@ impl Node {
         let members = ClusterView::new(&applied.progress, None, &self.transport).members;
         let members: Vec<Endpoint> = members.into_iter().map(|member| member.endpoint).collect();
         let (checkpoint, catalog) = (applied.get_checkpoint(), &applied.catalog);
+        let prefix = Role::Origin.format_revocation_key("");
+        let revoked_origins = BTreeSet::from_iter(
+            (catalog.get_revoked_edges().range(prefix.clone()..))
+                .map_while(|key| Some(key.strip_prefix(&prefix)?.to_owned())),
+        );
         // Followers of release 0.4.0 get the last two instead of the checkpoint.
         let content = (
             &members,
+            &revoked_origins,
             checkpoint,
             catalog.get_first_nonce(),
             catalog.get_history_loss_date(),
@@ -157,6 +164,7 @@ impl Node {
             version: BuildHasherDefault::<DefaultHasher>::new().hash_one(content),
             checkpoint,
             members,
+            revoked_origins,
             mismatch: applied.check_cluster(expected).err(),
         }
     }

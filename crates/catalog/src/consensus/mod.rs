@@ -35,6 +35,7 @@ mod membership;
 mod outdated_origins;
 mod read_groups;
 mod recovery;
+mod replacement;
 mod request_order;
 mod upgrade;
 

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use openraft::{Instant, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use splitkey_link::{Credentials, Endpoint, rpc::RequestId};
+use splitkey_link::{ClusterIdentity, Credentials, Endpoint, rpc::RequestId};
 use tokio::{
     sync::{Mutex as AsyncMutex, watch},
     time::{sleep, timeout},
@@ -33,6 +33,13 @@ const SINGLE_ORIGIN_TICK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
 
+/// A cluster that replaces this one, and runs at the address of the member `origin`.
+pub struct Replacement {
+    pub origin: String,
+    pub identity: ClusterIdentity,
+    pub report_time: std::time::Instant,
+}
+
 pub struct Node {
     pub config: ConsensusConfig,
     pub endpoint: Endpoint,
@@ -48,6 +55,8 @@ pub struct Node {
     pub leaving_origin: Mutex<Option<(String, Option<RequestId>)>>,
     /// Why the last attempt at recovery did not proceed.
     pub recovery_failure: Mutex<Option<String>>,
+    /// The latest that this origin has seen as the leader.
+    pub replacement: Mutex<Option<Replacement>>,
     /// The origins that a recovery waits for even if they are not members. Until an incarnation of this
     /// process has joined the cluster, its disk may be from before any of them was added.
     pub awaited_origins: Mutex<Vec<Endpoint>>,
@@ -107,6 +116,7 @@ impl Node {
             unchecked_incarnation: Mutex::default(),
             leaving_origin: Mutex::default(),
             recovery_failure: Mutex::default(),
+            replacement: Mutex::default(),
             raft: Mutex::default(),
             restart_lock: AsyncMutex::default(),
         })

@@ -1,6 +1,6 @@
 //! What origins tell edges and DNS servers about their cluster.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,7 @@ pub struct ClusterReport {
     /// `None` until every member has been upgraded from release 0.4.0.
     pub checkpoint: Option<Checkpoint>,
     pub members: Vec<Endpoint>,
+    pub revoked_origins: BTreeSet<String>,
     /// Why the origin does not satisfy [`ClusterQuery::expected`].
     pub mismatch: Option<ClusterMismatch>,
 }

@@ -142,22 +142,25 @@ impl ClusterFollower {
         outcome
     }
 
-    /// The members change only together with the checkpoint. A record that cannot be saved still
-    /// applies to this process.
+    /// Origins may disagree on the members' addresses, so those alone cause no write. A record that
+    /// cannot be saved still applies to this process.
     async fn save_records(&self) {
         let mut states = self.state.subscribe();
-        let mut saved_checkpoint = states.borrow().record.checkpoint;
+        let mut saved_record = states.borrow().record.clone();
         loop {
-            let change = states.wait_for(|state| state.record.checkpoint != saved_checkpoint);
+            let change = states.wait_for(|FollowerState { record, .. }| {
+                record.checkpoint != saved_record.checkpoint
+                    || record.revoked_origins != saved_record.revoked_origins
+            });
             let record = change.await.expect("`self` has the sender").record.clone();
-            let (path, checkpoint) = (self.record_path.clone(), record.checkpoint);
-            let write = move || record_file::write_record(&path, &record);
+            let (path, content) = (self.record_path.clone(), record.clone());
+            let write = move || record_file::write_record(&path, &content);
             match tokio::task::spawn_blocking(write).await {
                 Ok(Err(error)) => {
                     tracing::warn!("cannot write {:?}: {error}", self.record_path);
                     sleep(SAVE_RETRY_INTERVAL).await;
                 }
-                _ => saved_checkpoint = checkpoint,
+                _ => saved_record = record,
             }
         }
     }
@@ -176,6 +179,7 @@ async fn fetch_report(
                 version: report.version,
                 checkpoint: None,
                 members: report.members,
+                revoked_origins: Default::default(),
                 mismatch: query.expected.check_origin(None, |_| false).err(),
             })
         }

@@ -49,6 +49,7 @@ mod tests {
         let record = ClusterRecord {
             checkpoint: Some(create_checkpoint(1, 2, 2)),
             members: vec![Default::default()],
+            revoked_origins: ["stolen".into()].into(),
         };
         write_record(&path, &record).unwrap();
         assert_eq!(read_record(&path), record);

@@ -13,6 +13,9 @@ pub struct ClusterRecord {
     pub checkpoint: Option<Checkpoint>,
     /// Empty before the first report.
     pub members: Vec<Endpoint>,
+    /// They are never polled. A restarted node has no list of revocations yet, and would believe a
+    /// revoked origin's claim to have replaced the site.
+    pub revoked_origins: BTreeSet<String>,
 }
 
 impl ClusterRecord {
@@ -72,10 +75,12 @@ impl FollowerState {
     /// Includes the configured nonmembers, because a cluster that replaces the site may run on them.
     /// A configured address takes precedence.
     pub fn list_polled_origins(&self) -> Vec<Endpoint> {
-        match self.discovers_origins {
+        let mut origins = match self.discovers_origins {
             true => merge_origins(&self.configured_origins, &self.record.members),
             false => self.configured_origins.clone(),
-        }
+        };
+        origins.retain(|origin| !self.record.revoked_origins.contains(&origin.name));
+        origins
     }
 
     pub fn list_followed_origins(&self) -> Vec<Endpoint> {
@@ -114,10 +119,11 @@ impl FollowerState {
             self.refused_names.insert(reporter.into());
             return ReportOutcome::Applied;
         }
-        let mut is_newest = true;
+        let (mut is_newest, mut revoked_origins) = (true, report.revoked_origins);
         if let Some((known, reported)) = known.zip(reported) {
             if reported.identity == known.identity {
-                // A member of a read group may lag behind a change of the membership.
+                // A member of a read group may lag behind a change of the membership, or a revocation.
+                revoked_origins.extend(self.record.revoked_origins.iter().cloned());
                 is_newest = reported.position.index >= known.position.index;
             } else {
                 // The open connections state the earlier epoch, which the replaced cluster satisfies.
@@ -131,6 +137,7 @@ impl FollowerState {
             self.record = ClusterRecord {
                 checkpoint: reported,
                 members: report.members,
+                revoked_origins,
             };
         }
         ReportOutcome::Applied
@@ -164,6 +171,7 @@ mod tests {
             version: 0,
             checkpoint,
             members: create_endpoints(members),
+            revoked_origins: BTreeSet::new(),
             mismatch: expected.check_origin(identity.as_ref(), |_| true).err(),
         }
     }
@@ -187,6 +195,18 @@ mod tests {
         assert_eq!(poll_origin(&mut state, "a", "ad", site), "ad");
         assert_eq!(state.list_polled_origins(), create_endpoints("abcd"));
         assert_eq!(poll_origin(&mut state, "d", "acd", site), "acd");
+    }
+
+    #[test]
+    fn revoked_origin_is_not_polled_until_a_replacement_omits_it() {
+        let (mut state, site) = (create_state("abc"), create_checkpoint(1, 0, 0));
+        let mut report = create_report(ExpectedCluster::AnySite, "ab", Some(site));
+        report.revoked_origins.insert("c".into());
+        state.apply_report("a", ExpectedCluster::AnySite, report);
+        poll_origin(&mut state, "b", "ab", site);
+        assert_eq!(state.list_polled_origins(), create_endpoints("ab"));
+        poll_origin(&mut state, "a", "ac", create_checkpoint(1, 5, 5));
+        assert_eq!(state.list_polled_origins(), create_endpoints("abc"));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use splitkey_admin_api::roster::{
     ChangeEdge, EdgeChange, EdgeWeights, GetEdgeWeights, GetRoster, MAX_TOKEN_LIFETIME, Roster,
     RosterEntry, TokenStatus,
@@ -13,7 +13,7 @@ use splitkey_catalog::{
         CatalogState, EDGE_WEIGHT_RANGE, ExtensionCommand, FormatVersion, Invitation, RosterCommand,
     },
 };
-use splitkey_link::{PeerIdentity, rpc::Routes, validate_name};
+use splitkey_link::{Authority, PeerIdentity, rpc::Routes, validate_name};
 
 use super::Fleet;
 use crate::operations::{
@@ -93,6 +93,8 @@ fn create_command(
             let invitation = Invitation {
                 secret_hash,
                 author: author.format_revocation_key(),
+                authority_hash: Authority::hash_issuer(author)
+                    .context("the certificate's CA is unknown")?,
                 placement,
                 certificate_lifetime,
                 expires_at: (SystemTime::UNIX_EPOCH.elapsed()? + token_lifetime).as_secs(),

@@ -12,7 +12,7 @@ use splitkey_catalog::Catalog;
 use splitkey_link::{Authority, PeerIdentity, join::JoinServer, read_pem, rpc::Routes};
 
 use super::{Rejection, reject_as_unavailable};
-use crate::config::OriginConfig;
+use crate::{cluster_guard::require_expected_cluster, config::OriginConfig};
 
 struct Issuer {
     ca_certificate: PathBuf,
@@ -38,15 +38,15 @@ pub fn create_renewal_routes(config: &OriginConfig, catalog: Catalog) -> anyhow:
     let issuer = Arc::new(Issuer {
         ca_certificate: config.credentials.ca_certificate.clone(),
         ca_private_key: config.ca_private_key.clone(),
-        catalog,
+        catalog: catalog.clone(),
         claim_lock: Default::default(),
     });
     issuer.load_authority()?;
     let join_issuer = issuer.clone();
     let join_server = JoinServer::new(move |request| join_issuer.clone().redeem_token(request));
-    Ok(Routes::default()
-        .set_join_server(join_server)
-        .add_rpc(RenewCertificate, |peer, ()| renew_certificate(issuer, peer)))
+    let routes =
+        Routes::default().add_rpc(RenewCertificate, |peer, ()| renew_certificate(issuer, peer));
+    Ok(require_expected_cluster(routes, &catalog).set_join_server(join_server))
 }
 
 async fn renew_certificate(issuer: Arc<Issuer>, peer: PeerIdentity) -> Result<String, Rejection> {

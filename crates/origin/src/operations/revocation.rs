@@ -94,6 +94,10 @@ impl Revocations {
                 }
                 keys.extend(state.get_revoked_edges().iter().cloned());
                 credentials.add_revocations(keys.iter().cloned());
+                // The file outlives the catalog, and a rehearsal must leave nothing for the site.
+                if (state.get_cluster_identity()).is_some_and(|identity| identity.is_rehearsal) {
+                    continue;
+                }
                 let text = format_list(&keys);
                 let temporary_path = path.with_extension("new");
                 let store = async {

@@ -16,7 +16,7 @@ use splitkey_catalog::Catalog;
 use splitkey_link::rpc::Routes;
 use tokio::{sync::Notify, task::spawn_blocking};
 
-use crate::operations::reject_as_unavailable;
+use crate::{cluster_guard::require_expected_cluster, operations::reject_as_unavailable};
 
 /// Periods up to `max_period` are answered from intervals of `interval_seconds`.
 struct Resolution {
@@ -95,7 +95,7 @@ impl Statistics {
             });
         }
         let (history, cluster) = (self.0.clone(), catalog.subscribe_cluster());
-        Routes::default().add_rpc(GetTraffic, async move |_, period| {
+        let routes = Routes::default().add_rpc(GetTraffic, async move |_, period| {
             let summarize = move || Some(history?.summarize_period(period, Instant::now()));
             let result = spawn_blocking(summarize).await;
             let (covered_period, summary) = result.map_err(reject_as_unavailable)?.unzip();
@@ -105,7 +105,8 @@ impl Statistics {
                 covered_period: covered_period.unwrap_or_default(),
                 summary,
             })
-        })
+        });
+        require_expected_cluster(routes, catalog)
     }
 }
 

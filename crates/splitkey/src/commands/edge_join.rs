@@ -29,7 +29,7 @@ use crate::{
     renewal::replace_certificate,
 };
 
-/// An origin that answers learns of a new token within this time.
+/// An origin that has a leader learns of a new token within this time.
 const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -140,7 +140,7 @@ async fn request_certificate(
     public_key: &[u8],
     max_timeout: Duration,
 ) -> anyhow::Result<JoinGrant> {
-    let start_time = Instant::now();
+    let (start_time, mut first_refusal_time) = (Instant::now(), None);
     loop {
         let mut replies = FuturesUnordered::from_iter(
             token
@@ -148,7 +148,7 @@ async fn request_certificate(
                 .iter()
                 .map(async |origin| (origin, token.request_certificate(origin, public_key).await)),
         );
-        let (mut failures, mut timeout) = (String::new(), max_timeout);
+        let (mut failures, mut is_refused) = (String::new(), false);
         while let Some((origin, reply)) = replies.next().await {
             let error = match reply {
                 Ok(grant) => return Ok(grant),
@@ -156,15 +156,15 @@ async fn request_certificate(
             };
             match error {
                 JoinError::Refused(_) => bail!("{origin} refuses the token: {error}"),
-                JoinError::UnknownToken | JoinError::Expired => {
-                    timeout = timeout.min(UNKNOWN_TOKEN_TIMEOUT)
-                }
+                JoinError::UnknownToken | JoinError::Expired => is_refused = true,
                 JoinError::Unavailable(_) => {}
             }
             failures += &format!("\n  {origin}: {error}");
         }
+        first_refusal_time = is_refused.then(|| first_refusal_time.unwrap_or_else(Instant::now));
         ensure!(
-            start_time.elapsed() < timeout,
+            start_time.elapsed() < max_timeout
+                && first_refusal_time.is_none_or(|time| time.elapsed() < UNKNOWN_TOKEN_TIMEOUT),
             "no origin issued a certificate:{failures}"
         );
         sleep(RETRY_DELAY).await;

@@ -151,6 +151,14 @@ impl Node {
         let Some((raft, metrics)) = self.get_leadership() else {
             return LeaderReply::NotLeader;
         };
+        // A publish is bound to the voters that store its blobs. The commands of `recover` are not.
+        if let LeaderRequest::Propose(Proposal { voters_version, .. })
+        | LeaderRequest::PrepareAndPropose { voters_version, .. } = &request
+            && voters_version.is_some()
+            && let Err(error) = self.check_not_replaced()
+        {
+            return LeaderReply::Finished(Err(error));
+        }
         let (id, change) = match request {
             LeaderRequest::Propose(proposal) => {
                 let membership = metrics.membership_config.membership();

@@ -141,6 +141,9 @@ impl Node {
             if current.get_node(&report.node_id).is_some() {
                 return Ok(());
             }
+            if admission == Admission::Rejoin {
+                self.detect_replacement(endpoint, &report).await;
+            }
             if self.announce_to_origin(endpoint, &report).await {
                 continue;
             }

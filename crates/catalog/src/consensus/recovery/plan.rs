@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use splitkey_link::Endpoint;
 
 use super::report::{
-    Reports, find_newest_report, is_replaced, list_diverged_origins, may_have_outlived_replacement,
+    Reports, find_newest_report, is_quorum_running, is_replaced, list_diverged_origins, may_have_outlived_replacement,
 };
 use crate::consensus::{
     messages::RecoveryOverride,
@@ -90,10 +90,7 @@ pub fn plan_recovery(reports: &Reports, options: &RecoveryOverride) -> Result<Pl
                 RecoveryError::Unreadable(name.clone())
             })
     })?;
-    if reports
-        .values()
-        .any(|report| report.can_win_election(reports))
-    {
+    if is_quorum_running(reports) {
         return Err(RecoveryError::QuorumIsRunning);
     }
     let is_lost = |name: &String| options.lost_origins.contains(name);

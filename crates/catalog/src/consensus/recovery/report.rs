@@ -153,6 +153,14 @@ pub fn is_replaced(reports: &Reports, name: &str) -> bool {
     reports.values().any(replaces_own_cluster)
 }
 
+/// Returns whether a quorum among `reports` can elect a leader. A rehearsal's quorum is not the site's.
+pub fn is_quorum_running(reports: &Reports) -> bool {
+    reports.iter().any(|(name, report)| {
+        let is_rehearsal = (report.details.identity).is_some_and(|identity| identity.is_rehearsal);
+        report.can_win_election(reports) && !(is_rehearsal && is_replaced(reports, name))
+    })
+}
+
 /// Returns whether the replaced cluster of the origin `name` may have gone on as the site: it has a
 /// quorum among `reports`, and no fewer disks than the log of `replacement`.
 pub fn may_have_outlived_replacement(reports: &Reports, name: &str, replacement: &Report) -> bool {

@@ -52,6 +52,8 @@ pub struct Invitation {
     pub secret_hash: SecretHash,
     /// The revocation key of the credential that issued the token, which ends with it.
     pub author: String,
+    /// The hash of that credential's CA. No other CA redeems the token.
+    pub authority_hash: [u8; 32],
     pub placement: Placement,
     pub certificate_lifetime: Duration,
     /// In seconds since the Unix epoch. Origins check it before they propose a claim.

@@ -24,7 +24,11 @@ impl Issuer {
         let (secret_hash, states) = (secret.compute_hash(), self.catalog.subscribe());
         // A request without a valid secret must cost no barrier, disk access or signature.
         if (states.borrow().find_invitation(&edge, &secret_hash)).is_none() {
-            return Err(JoinError::UnknownToken);
+            // A restarted origin applies its log only once it has a leader.
+            return Err(match self.catalog.subscribe_cluster().borrow().leader {
+                Some(_) => JoinError::UnknownToken,
+                None => report_unavailable("this origin has no leader"),
+            });
         }
         let authority = (self.require_authority()).map_err(report_unavailable)?;
         let state = (self.catalog.read_barrier().await).map_err(report_unavailable)?;
@@ -36,6 +40,12 @@ impl Issuer {
         // This origin's clock may be wrong, so another origin may still accept the token.
         if invitation.get_expiry_time() <= SystemTime::now() {
             return Err(JoinError::Expired);
+        }
+        // Otherwise a token made with a leaked CA key would survive the rotation.
+        if invitation.authority_hash != authority.compute_hash() {
+            return Err(report_unavailable(
+                "this origin's CA did not certify the token's author; after a rotation, ask for a new token",
+            ));
         }
         let placement = (state.get_assigned_placement(&edge)).unwrap_or(&invitation.placement);
         let (lifetime, grant) = (
