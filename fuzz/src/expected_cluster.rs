@@ -7,7 +7,13 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let max_integer = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01";
     let bodies = [
         b"\x01\x07\x05\x05\x00\x01\x02\x03\x04".to_vec(),
-        [&b"\x01\x07"[..], max_integer, max_integer, b"\x00\x01\x02\x03\x04"].concat(),
+        [
+            &b"\x01\x07"[..],
+            max_integer,
+            max_integer,
+            b"\x00\x01\x02\x03\x04",
+        ]
+        .concat(),
         b"\x02".to_vec(),
     ];
     Vec::from_iter(bodies.map(|body| [&b"splitkey-cluster/1:"[..], &body].concat()))

@@ -133,7 +133,9 @@ def test_started_edge_prefers_the_site_to_a_test_cluster():
             run_checked(cluster, "revoke", member["name"], "--force", config=config)
         wait_for_record(cluster.edges[0])
         start_edge_before_site(cluster, members, erases_disk=not keeps_record)
-        assert has_only_content(cluster, b"site", TIMEOUT if keeps_record else 8), f"the edge serves {dict(count_responses(cluster))}"
+        assert has_only_content(cluster, b"site", TIMEOUT if keeps_record else 8), (
+            f"the edge serves {dict(count_responses(cluster))}"
+        )
 
 
 @pytest.mark.bug("W7", "--test-cluster-copy")

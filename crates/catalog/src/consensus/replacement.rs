@@ -31,7 +31,10 @@ impl Node {
             });
             if previous.is_none_or(|previous| previous.identity != identity) {
                 let origin = &endpoint.name;
-                tracing::error!(origin, "refusing publishes, because {identity} replaces this cluster");
+                tracing::error!(
+                    origin,
+                    "refusing publishes, because {identity} replaces this cluster"
+                );
             }
         }
     }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use splitkey_link::Endpoint;
 
 use super::report::{
-    Reports, find_newest_report, is_quorum_running, is_replaced, list_diverged_origins, may_have_outlived_replacement,
+    Reports, find_newest_report, is_quorum_running, is_replaced, list_diverged_origins,
+    may_have_outlived_replacement,
 };
 use crate::consensus::{
     messages::RecoveryOverride,

@@ -84,7 +84,10 @@ impl Node {
         Ok(Report { details, ..report })
     }
 
-    pub async fn fetch_identity(&self, endpoint: &Endpoint) -> anyhow::Result<Option<ClusterIdentity>> {
+    pub async fn fetch_identity(
+        &self,
+        endpoint: &Endpoint,
+    ) -> anyhow::Result<Option<ClusterIdentity>> {
         if endpoint.name == self.endpoint.name {
             return Ok(self.find_stored_identity());
         }
