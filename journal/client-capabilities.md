@@ -76,6 +76,8 @@ would include apt 2 and wget, at about three times the cost of a handshake. Thei
 A hybrid key share makes a ClientHello too long to be padded, so it counts as padding; only a unit test covers that. Without an RSA certificate, Emacs gets
 `passthrough`. Wrong guess: that OpenSSL's ClientHello callback sees `padding`. Release 4.1 shows only extensions that it knows, so it is registered as a custom one.
 
+An Emacs with its own priority string sends no padding; [H161](bugs/h161-emacs-with-priority-string.md) covers the usual one.
+
 ## Media types of a registry
 
 A tag can name a manifest or an index, so no `Content-Type` by pattern is right (B101). Settings for each path would need an admin's credential at each

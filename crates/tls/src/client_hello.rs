@@ -134,13 +134,14 @@ impl<'a> ClientOffer<'a> {
 
     /// Recognizes Emacs, which offers ECDSA with CBC but rejects it without encrypt-then-MAC. It differs
     /// from other users of GnuTLS by padding (apt, lftp), by that extension (wget), or by ALPN (libcurl).
+    /// Its users also often disable TLS 1.3, with a setting that removes the padding.
     /// RSA for all of them would triple the cost of their handshakes.
     pub fn rejects_ecdsa_with_cbc(&self) -> bool {
         let may_ask_for_padding = self.has_padding
             || (self.key_share).is_some_and(|shares| shares.len() > MAX_PADDED_KEY_SHARE_LENGTH);
         self.has_encrypt_then_mac
             && self.alpn.is_none()
-            && may_ask_for_padding
+            && (may_ask_for_padding || self.supported_versions.is_none())
             && self.has_suite(&ECDSA_CCM_SUITE)
             && !self.has_suite(&SPLIT_SUITES[0].0)
     }
@@ -232,6 +233,7 @@ mod tests {
     fn only_emacs_avoids_ecdsa_among_users_of_gnutls() {
         let emacs = ClientOffer {
             cipher_suites: &[0xc0, 0x2b, 0xc0, 0xac, 0xc0, 0x09, 0xc0, 0x2f, 0xc0, 0x13],
+            supported_versions: Some(&[4, 3, 4, 3, 3]),
             has_padding: true,
             has_encrypt_then_mac: true,
             ..Default::default()
@@ -254,7 +256,13 @@ mod tests {
             key_share: Some(&[0; 1258]),
             ..apt
         };
-        assert_eq!(select_key_type(&post_quantum_emacs), Some(KeyType::Rsa));
+        let tls_1_2_emacs = ClientOffer {
+            supported_versions: None,
+            ..apt
+        };
+        for offer in [&post_quantum_emacs, &tls_1_2_emacs] {
+            assert_eq!(select_key_type(offer), Some(KeyType::Rsa));
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 Trigger: the site has an ECDSA and an RSA certificate, or with --ecdsa-only the first alone. --control leaves only the second.
 Expected: `package-install` succeeds, in `split` mode if there is an RSA certificate.
 Got: ECDHE-ECDSA-AES128-SHA, which fails Emacs's check `ecdsa-cbc-cipher` at the default `network-security-level`.
+--priority=STRING sets `gnutls-algorithm-priority`, which removes the padding of the ClientHello.
 """
 
 import pytest
@@ -18,6 +19,8 @@ FILES = {
 
 @pytest.mark.bug("H150")
 @pytest.mark.bug("H150", "--ecdsa-only")
+@pytest.mark.bug("H161", "--priority=NORMAL:-VERS-TLS1.3")
+@pytest.mark.bug("H161", "--priority=NORMAL", xfail=True)
 def test_emacs_refuses_ecdsa_cbc_suite(cluster):
     origin, edge = cluster.origins[0], cluster.edges[0]
     removed_type = "ecdsa" if IS_CONTROL else "rsa" if "--ecdsa-only" in ARGUMENTS else None
@@ -30,8 +33,10 @@ def test_emacs_refuses_ecdsa_cbc_suite(cluster):
             cluster.start_node(node)
             cluster.wait_until_ready(node)
     cluster.publish_files(FILES)
+    priority = next((f'"{text.split("=")[1]}"' for text in ARGUMENTS if text.startswith("--priority=")), "nil")
     program = f"""(progn (require 'package) (require 'gnutls)
         (setq gnutls-trustfiles '("{cluster.ca_certificate}") package-check-signature nil
+              gnutls-algorithm-priority {priority}
               package-archives '(("mirror" . "https://localhost:{edge["port"]}/elpa/")))
         (package-initialize) (package-refresh-contents) (package-install 'demo)
         (print (gnutls-peer-status (open-network-stream "site" nil "localhost" {edge["port"]} :type 'tls))))"""
