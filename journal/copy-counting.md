@@ -26,8 +26,8 @@ for each batch.
 |---|---|
 | None | Uploaded again |
 | Some, but the answering voters leave no majority | Uploaded again |
-| Some, and silent voters could complete a majority | Accepted, if the blob is confirmed |
-| Some, and voters in their first catch-up since their start could | The same, with a warning |
+| Some, and the answering voters can store a majority | Uploaded again |
+| Some, and only silent voters could complete a majority | Accepted, if the blob is confirmed |
 
 **The record of unconfirmed blobs cannot be deleted.** The first plan was to count and keep no state. But take three voters: one
 has the file, one is full and one is down. If the file was confirmed, a publish that withdraws another must succeed
@@ -35,17 +35,15 @@ has the file, one is full and one is down. If the file was confirmed, a publish 
 ([L38](bugs/l38-rerun-confirms-single-copy.md)). The disks and the answers are the same, so one bit of history is needed. The count
 now writes it, before it names a blob for upload. The hook in each upload, with its read barrier and its query of the peers, is gone.
 
-**The exception for a catch-up** is [H91](bugs/h91-publish-waits-for-catch-up.md): after the loss of most disks, every publish would
-otherwise wait until the whole archive had been copied, which can take days.
-
-A first version took "caught up" from the signal that steers edges, which also ends when no *answering* origin has the missing blobs.
-H91's case pauses the only holder, and failed. The flag now needs every member's answer.
+**A catch-up is no exception.** The first version counted a voter in its first catch-up as a holder, with a warning, so that no publish
+would wait for days after the loss of most disks ([H91](bugs/h91-publish-waits-for-catch-up.md)). That confirmed a single copy after any
+two restarts ([L80](bugs/l80-publish-trusts-restarted-voters.md)). A publish now waits, but only for the files of its own source.
 
 ## Review
 
 A review on paper found two faults in the first design, and both were fixed before it was built:
 
-- It confirmed every known minority with a warning, after waiting 3 s for repair. Now only a catch-up gets that.
+- It confirmed every known minority with a warning, after waiting 3 s for repair. Then only a catch-up got that, until L80.
 - A lost blob could be uploaded under a new path of another archive, which no count had covered. If that upload failed, the one
   copy later passed as confirmed. Repair now also records a blob that every member says it lacks.
 
@@ -70,4 +68,4 @@ The origin sends each other voter 35 bytes for each file. Disks with cold inodes
 - One copy can still pass as confirmed if its loss was unnoticed or an origin was down, the upload under a new path failed, that
   publication has been released, and another voter is silent at the later count.
 - A 0.4.0 publisher names no directories, so it gets a count only of what the origin that it asks lacks. A 0.4.0 origin that a
-  publisher asks still reads reports, and a 0.4.0 voter counts as catching up.
+  publisher asks still reads reports.

@@ -31,9 +31,9 @@ The cache library's own single flight was not used: after a failure, each waiter
 
 **Pins are local**, so the peers could collect a file in the middle of a response. An origin now names to them the pinned and leased
 blobs that it lacks. Each request replaces the previous one, so a takedown waits no longer than the response; a review had pointed
-out that a fixed duration would delay it. Limits: a hold starts up to 250 ms after its response, lasts 15 s without contact, and
-is ignored by 0.4.0 peers. Retention covers all three, except after a takedown. Remote reads use the link between origins outside the
-uplink budget, as repair does.
+out that a fixed duration would delay it. Each deletion also asks for them ([H173](bugs/h173-peers-miss-hold.md)). Limits: a hold lasts 15 s
+without contact, and is ignored by 0.4.0 peers. Retention covers both, except after a takedown. Remote reads are outside the
+uplink budget, as repair is ([B120](bugs/b120-remote-reads-exceed-uplink-cap.md)).
 
 ## Measurements
 

@@ -25,6 +25,10 @@ These designs were not built:
 | Sync each response's length before it starts | A crash overcharges by the rest of every running download: 50 TB for 25,000 downloads with 2 GB left |
 | A fixed margin of all that an origin can tag in 2 s | 62 GB for each edge at 250 Gbit/s, even an idle one |
 
+**This is a limit.** After a power loss, only what was synced remains. A bound must therefore be synced before the bytes that it covers are released. Either releases
+wait for the disk, and a full or stalled one stops an origin that must keep serving (the first two rows), or the bound covers every possible rate
+for as long as the disk fails, and so is infinite (the third). Copies on other origins would need the same wait, and a sole origin has none.
+
 - **Cost:** A crash or SIGINT loosens each linked edge's bound by 4 to 8 s of its peak rate, and by at least 256 MiB: 75 GiB for 300 idle edges.
   It leaves one small file. A changed allowance takes two more syncs.
 - **Test:** `scripts/test-regressions B18`: two cases that fail without the fix, and the full disk as an expected failure.

@@ -10,7 +10,9 @@
 
 For an edge that keeps it by reading, see [X15](x15-replication-permits-fill.md).
 
-**What remains.** If a response was reading the blob at the restart, it stays until the replaced process exits, even if that response ends sooner.
+**The remainder.** A blob that was being read at the restart stayed until the replaced process exited, even if that response ended sooner. That process now
+locks one byte of the file for each blob that it still reads, and unlocks the whole file after the 15 s in which it can start responses. Locks need no disk space,
+last through a pause and end with their process, which reports to the successor would not. A replaced process of 0.4.0 still locks the whole file.
 
 **Cost.** The takedown comes before a download: one whose origin process was replaced and has exited is cut if its edge lacks the rest.
 

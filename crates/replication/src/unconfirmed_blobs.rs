@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use splitkey_admin_api::publishing::BATCH_LENGTH;
 use splitkey_catalog::{CatalogState, Command, state::ExtensionCommand};
@@ -88,13 +89,13 @@ pub(super) async fn confirm_periodically(replicator: Replicator) {
         if inputs != checked_inputs && !blobs.is_empty() {
             match confirm_stored_blobs(&replicator, blobs, state).await {
                 Ok(()) => checked_inputs = inputs,
-                Err(error) => tracing::debug!("cannot replicate the unconfirmed blobs: {error:#}"),
+                Err(error) => tracing::debug!("cannot confirm the unconfirmed blobs: {error:#}"),
             }
         }
     }
 }
 
-/// Confirms those of `blobs` that this origin has, and removes the records of those that are not retained.
+/// Confirms those of `blobs` that this origin and a majority have, and removes the records of those that are not retained.
 async fn confirm_stored_blobs(
     replicator: &Replicator,
     mut blobs: Vec<BlobRef>,
@@ -114,8 +115,31 @@ async fn confirm_stored_blobs(
     }
     let (removal, confirmation, ()) = tokio::join!(
         replicator.remove_records(&blobs, &state),
-        replicator.confirm_blobs(retained.into_iter().collect()),
+        confirm_counted_blobs(replicator, Vec::from_iter(retained), &state),
         tokio::time::sleep(pause)
     );
     removal.and(confirmation)
+}
+
+/// Fails unless a majority has each of `blobs`. It leaves the copying to repair, because a request to store
+/// them would take the transfers that are reserved for publishes.
+async fn confirm_counted_blobs(
+    replicator: &Replicator,
+    blobs: Vec<BlobRef>,
+    state: &CatalogState,
+) -> Result<(), RequestError> {
+    let (view, mut short_count) = (replicator.get_cluster_view(), 0);
+    let mut counts = replicator.count_copies(&view, &blobs);
+    while let Some(mut count) = counts.next().await {
+        let short_blobs = FxHashSet::from_iter(count.list_short_blobs(&view));
+        short_count += short_blobs.len();
+        count.blobs.retain(|blob| !short_blobs.contains(blob));
+        replicator.remove_records(&count.blobs, state).await?;
+    }
+    match short_count {
+        0 => Ok(()),
+        _ => Err(RequestError::Unavailable(format!(
+            "no majority has {short_count} of them"
+        ))),
+    }
 }

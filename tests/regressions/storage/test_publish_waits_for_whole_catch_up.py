@@ -24,6 +24,7 @@ from regressions.support.waiting import measure_wait_time
 
 
 @pytest.mark.bug("H91")
+@pytest.mark.bug("H91", "--same-archive")
 def test_publish_waits_for_whole_catch_up():
     files = {str(index): create_content(index, MIB) for index in range(200)}
     with Cluster(3, 1) as cluster:
