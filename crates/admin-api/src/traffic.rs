@@ -176,7 +176,9 @@ impl SiteTraffic {
             let cause = match reply {
                 Err(error) => error,
                 Ok(OriginTraffic { summary: None, .. }) => {
-                    "it keeps no statistics; set `access_log.statistics = true`".into()
+                    "it keeps no statistics; set `access_log.statistics = true` and restart it, or start \
+                     `splitkey dev` with `--origin-set access_log.statistics=true`"
+                        .into()
                 }
                 Ok(OriginTraffic {
                     summary: Some(summary),

@@ -25,6 +25,7 @@ use crate::{
 
 const MAX_REDIRECTS: usize = 10;
 const MAX_IDLE_SESSIONS_PER_SITE: usize = 64;
+const MAX_REFUSAL_MESSAGE_LENGTH: usize = 4096;
 /// An address that failed is tried last for this long.
 const FAILURE_RETENTION: Duration = Duration::from_secs(300);
 
@@ -74,7 +75,8 @@ impl Client {
         })))
     }
 
-    /// Gets `url`, following redirects. Any final status but 200 is an error.
+    /// Gets `url`, following redirects. Any final status but 200 is an error. The plain-text body of a
+    /// 403 is logged as a warning.
     pub async fn get(&self, url: &Url) -> Result<Response<Body>, Error> {
         let mut url = url.clone();
         for _ in 0..=MAX_REDIRECTS {
@@ -91,7 +93,12 @@ impl Client {
                             Error::Redirect(format!("{location:?} is not an https:// URL"))
                         })?;
                 }
-                (status, _) => return Err(Error::Status(status)),
+                (status, _) => {
+                    if status == StatusCode::FORBIDDEN {
+                        log_refusal_message(response).await;
+                    }
+                    return Err(Error::Status(status));
+                }
             }
         }
         Err(Error::Redirect(format!(
@@ -226,6 +233,24 @@ impl Client {
             sessions.push(session);
         }
     }
+}
+
+/// The body has the message of the site's rule. Its control characters must not reach a terminal.
+async fn log_refusal_message(response: Response<Body>) {
+    let (head, mut body) = response.into_parts();
+    let content_type = head.headers.get(header::CONTENT_TYPE);
+    if !content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/plain")) {
+        return;
+    }
+    let mut message = Vec::new();
+    while message.len() < MAX_REFUSAL_MESSAGE_LENGTH
+        && let Ok(Some(chunk)) = body.read_chunk().await
+    {
+        message.extend_from_slice(&chunk);
+    }
+    message.truncate(MAX_REFUSAL_MESSAGE_LENGTH);
+    let message = String::from_utf8_lossy(&message).replace(char::is_control, " ");
+    tracing::warn!("the server's message: {}", message.trim());
 }
 
 /// Prepares `text` for [`Url`], which would take a backslash in a file name for a slash.

@@ -50,7 +50,8 @@ pub struct Response {
     pub needs_digest: bool,
     /// The response must not start without the `Content-Type` of [`super::detect_manifest_type`].
     pub needs_manifest_type: bool,
-    /// The normalized path below the host's root. It is empty if the request named none.
+    /// The normalized path below the host's root, with the name of the index file if that is served. It is
+    /// empty if the request named none.
     pub catalog_path: Vec<u8>,
     /// The client's capabilities, with the overrides of the settings.
     pub(super) client: Capabilities,

@@ -139,10 +139,12 @@ impl Site {
         };
         let mut response = selection.create_response();
         response.client = selection.client;
-        response.catalog_path = match settings.get_root(&request.host) {
-            "" => selection.target.path,
-            root => join_path(root, &selection.target.path).into_owned(),
-        };
+        if response.catalog_path.is_empty() {
+            response.catalog_path = match settings.get_root(&request.host) {
+                "" => selection.target.path,
+                root => join_path(root, &selection.target.path).into_owned(),
+            };
+        }
         response
     }
 

@@ -248,7 +248,7 @@ impl OriginNode {
         ))
         .merge(operations::create_renewal_routes(config, catalog.clone())?)
         .merge(operations::require_revocation_list(
-            admin_routes.merge(traffic::create_admin_routes(&catalog)),
+            admin_routes.merge(traffic::create_admin_routes(&catalog, &replicator)),
             &[Role::Admin, Role::Publisher],
             catalog.clone(),
             has_caught_up.clone(),

@@ -1,7 +1,7 @@
 """ADM-5: with its budget used up, passthrough runs faster than `passthrough_base_rate`.
 
-Trigger: 40 TLS 1.3 clients download a 40 MiB file at once. admission.passthrough_burst is 128 MiB, to shorten the run.
-Expected: at most 128 MiB plus 1 MiB/s, because nothing is tagged.
+Trigger: 40 TLS 1.3 clients download a 20 MiB file at once. admission.passthrough_burst is 64 MiB, to shorten the run.
+Expected: at most 64 MiB plus 1 MiB/s, because nothing is tagged.
 Got: about 1.5 MiB/s. Starved bodies share the base rate as a deficit, which does not reduce the refill that other bodies take.
 --control downloads the file on one connection at a time.
 """
@@ -15,12 +15,12 @@ from regressions.support.case import IS_CONTROL
 from regressions.support.cluster import MIB, Cluster, create_content
 from regressions.support.http_client import Connection, create_passthrough_context
 
-BURST_SIZE, DURATION = 128 * MIB, 60
+BURST_SIZE, DURATION = 64 * MIB, 60
 
 
 @pytest.mark.bug("B4")
 def test_passthrough_exceeds_base_rate():
-    content = create_content(1, 40 * MIB)
+    content = create_content(1, 20 * MIB)
     received_length = 0
 
     async def download_repeatedly(cluster, connection):

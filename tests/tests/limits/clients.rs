@@ -206,7 +206,9 @@ fn slow_and_unread_passthrough_downloads_leave_the_budget_to_others() -> Result<
             client.read_bytes(MIB / 2)?;
         }
         assert_eq!(start_download(&mut cluster.connect(0, Mode::Tls13)?)?, 200);
-        for client in &mut clients[2..] {
+        // Another prefix has a share of its own. This one fits only if the slow bodies hold little.
+        assert_eq!(start_download(&mut clients[2])?, 200);
+        for client in &mut clients[3..] {
             assert!(matches!(start_download(client)?, 200 | 503));
         }
         Ok(clients)

@@ -1,5 +1,6 @@
 //! A plain HTTP endpoint that fetches the configured sites in digest mode.
 
+mod connection_limits;
 mod freshness;
 mod options;
 mod pipeline;
@@ -29,7 +30,10 @@ use tokio::{
 use url::Url;
 
 pub use self::options::ProxyOptions;
-use self::pipeline::{MAX_PIPELINE_DEPTH, Pipeline, StartedRequest, read_requests};
+use self::{
+    connection_limits::ConnectionLimits,
+    pipeline::{MAX_PIPELINE_DEPTH, Pipeline, StartedRequest, read_requests},
+};
 use crate::{Client, Error, session::SiteRequest};
 
 const FORWARDED_HEADERS: [HeaderName; 11] = [
@@ -73,21 +77,25 @@ pub async fn serve_with_options(
     options: ProxyOptions,
 ) -> anyhow::Result<()> {
     options.validate(listener.local_addr()?)?;
-    let create_permits = || Arc::new(Semaphore::new(options.max_connections.into()));
-    let (connection_permits, early_start_permits) = (create_permits(), create_permits());
+    let mut limits = ConnectionLimits::new(&options);
+    let early_start_permits = Arc::new(Semaphore::new(options.max_connections.into()));
     let options = Arc::new(options);
     loop {
-        let permit = connection_permits.clone().acquire_owned().await?;
+        limits.wait_for_capacity().await;
         let (socket, address) = Listener::accept(&mut listener).await;
         if !options.allows_client(address.ip()) {
             tracing::warn!("refused {address}, which is not in `allowed_networks`");
             continue;
         }
+        let Some(connection) = limits.add_connection(address.ip()) else {
+            tracing::warn!("refused {address}, which has twice `max_connections` open or waiting");
+            continue;
+        };
         let pipeline = Pipeline::new(client.clone(), early_start_permits.clone());
         let options = options.clone();
         tokio::spawn(async move {
+            let _permits = connection.acquire_permits().await;
             serve_connection(socket, pipeline, &options).await;
-            drop(permit);
         });
     }
 }

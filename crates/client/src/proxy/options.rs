@@ -16,7 +16,8 @@ pub struct ProxyOptions {
     pub allowed_networks: Option<NetworkSet>,
     /// The names by which clients reach the proxy, apart from `localhost` and its addresses.
     pub host_names: Vec<String>,
-    /// Further connections wait in the backlog. As many pipelined requests may start before their turn.
+    /// Further connections wait. With `allowed_networks`, one address gets three quarters of them. As
+    /// many pipelined requests may start before their turn.
     pub max_connections: u16,
 }
 

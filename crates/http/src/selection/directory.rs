@@ -27,6 +27,12 @@ fn format_listing_etag(root: &str, listing: &Listing) -> String {
     }
 }
 
+/// The file that a directory's URL serves.
+struct IndexFile<'a> {
+    catalog_path: Vec<u8>,
+    representation: Representation<'a>,
+}
+
 impl Selection<'_> {
     pub(super) fn serve_directory(&self, root: &str, listing: Listing) -> Response {
         if !self.target.path.ends_with(b"/") {
@@ -39,7 +45,12 @@ impl Selection<'_> {
                 });
         }
         let mut response = match self.select_index(root, &listing) {
-            Some(index) => self.serve_representation(index),
+            Some(index) => {
+                let mut response = self.serve_representation(index.representation);
+                // A rule that names the file must apply at both of its URLs.
+                response.catalog_path = index.catalog_path;
+                response
+            }
             None if self.rules.listings.unwrap_or(self.config.listings) => {
                 self.serve_listing(root, listing)
             }
@@ -57,30 +68,29 @@ impl Selection<'_> {
     pub(super) fn find_directory_etag(&self, root: &str, listing: &Listing) -> Vec<u8> {
         let path = [trim_final_slash(&self.target.path), b"/"].concat();
         match self.select_url(self.host, path).select_index(root, listing) {
-            Some(index) => {
-                format_etag(&index.file.blob, index.content_encoding, &mut [0; 64]).into()
-            }
+            Some(IndexFile { representation, .. }) => format_etag(
+                &representation.file.blob,
+                representation.content_encoding,
+                &mut [0; 64],
+            )
+            .into(),
             None => format_listing_etag(root, listing).into(),
         }
     }
 
-    fn select_index(&self, root: &str, listing: &Listing) -> Option<Representation<'_>> {
+    fn select_index(&self, root: &str, listing: &Listing) -> Option<IndexFile<'_>> {
         let accept = self.request.accept.unwrap_or_default();
         (self.rules.get_index_names().iter())
             .filter_map(|name| self.find_index(root, name, listing.last_modified))
-            .min_by_key(|index| Reverse(get_weight(accept, &index.content_type)))
+            .min_by_key(|index| Reverse(get_weight(accept, &index.representation.content_type)))
     }
 
     /// The URL may have served a listing or another index with a later date than the file's, so the
     /// file gets `directory_date`, which increases with each of those changes.
-    fn find_index(
-        &self,
-        root: &str,
-        name: &str,
-        directory_date: u64,
-    ) -> Option<Representation<'_>> {
+    fn find_index(&self, root: &str, name: &str, directory_date: u64) -> Option<IndexFile<'_>> {
         let path = [&self.target.path, name.as_bytes()].concat();
-        let Resolution::File(mut file) = self.state.resolve(join_path(root, &path)) else {
+        let catalog_path = join_path(root, &path).into_owned();
+        let Resolution::File(mut file) = self.state.resolve(&catalog_path) else {
             return None;
         };
         (file.last_modified, file.changed_at) = (directory_date, directory_date);
@@ -91,7 +101,7 @@ impl Selection<'_> {
         if self.rules.has_exact_content_encoding {
             rules.content_encoding = self.rules.content_encoding;
         }
-        Some(Representation {
+        let representation = Representation {
             file,
             content_type: (rules.content_type)
                 .map_or_else(|| get_content_type(&path, self.config), Cow::from),
@@ -100,6 +110,10 @@ impl Selection<'_> {
             has_redirect_history: false,
             // All variants share the date.
             is_date_unique: false,
+        };
+        Some(IndexFile {
+            catalog_path,
+            representation,
         })
     }
 

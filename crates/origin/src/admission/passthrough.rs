@@ -283,11 +283,24 @@ mod tests {
     }
 
     #[test]
+    fn bodies_that_outgrow_a_prefix_share_all_progress_and_stay_near_the_rate() {
+        check_progress_beyond_budget(&[create_client()]);
+    }
+
+    #[test]
     fn bodies_that_outgrow_the_budget_all_progress_and_stay_near_its_rate() {
+        let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
+        let clients = [1, 2, 3].map(|index| edge.get_client_share([10, 0, index, 1].into()));
+        check_progress_beyond_budget(&clients);
+    }
+
+    fn check_progress_beyond_budget(clients: &[ClientShare]) {
         const LENGTH: u64 = 1 << 30;
-        let (client, start) = (create_client(), Instant::now());
+        let start = Instant::now();
         let mut permits =
-            Vec::from_iter(std::iter::from_fn(|| client.admit_body(LENGTH, start).ok()));
+            Vec::from_iter(clients.iter().flat_map(|client| {
+                std::iter::from_fn(move || client.admit_body(LENGTH, start).ok())
+            }));
         let mut send_all = |seconds| {
             let now = start + Duration::from_secs(seconds);
             Vec::from_iter(

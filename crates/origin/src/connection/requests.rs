@@ -133,6 +133,9 @@ impl Established {
             };
             let mut response = context.environment.site.create_response(&request, state);
             self.outcomes.next_content = RequestedContent::new(&mut response);
+            if context.environment.log.is_enabled() {
+                self.outcomes.next_content.find_archive(state);
+            }
             self.apply_rules(&request, &mut response, state, context);
             if is_last_request {
                 self.prepare_sealing(&mut request, &response.body, context);

@@ -36,8 +36,8 @@ impl RuleCache {
 }
 
 impl Established {
-    /// Replaces `response` if a rule refuses it. Also sets the archive and the allowance that the next
-    /// response counts against.
+    /// Replaces `response` if a rule refuses it. Also sets the allowance that the next response counts
+    /// against.
     #[inline]
     pub(super) fn apply_rules(
         &mut self,
@@ -48,9 +48,6 @@ impl Established {
     ) {
         context.environment.rule_cache.update_rules(state);
         let (environment, content) = (&*context.environment, &mut self.outcomes.next_content);
-        if environment.log.is_enabled() {
-            content.find_archive(state);
-        }
         let user_agent = request.user_agent.unwrap_or_default();
         let Some(rule) = (environment.rule_cache.rules).find_rule(
             self.client_address,

@@ -1,8 +1,5 @@
 //! Reads and changes the site's rules and blocked networks for an administrator.
 
-use std::{sync::Arc, time::Instant};
-
-use parking_lot::Mutex;
 use splitkey_admin_api::{
     clients::{
         BLOCKS_SUBJECT, Block, BlockFilter, ChangeBlocks, GetRules, ListBlocks, RULES_SUBJECT,
@@ -12,7 +9,7 @@ use splitkey_admin_api::{
 };
 use splitkey_catalog::{
     Catalog, Command,
-    state::{CatalogState, ElapsedTime, ExtensionCommand, Stopwatch, TimeReading},
+    state::{CatalogState, ElapsedTime, ExtensionCommand},
 };
 use splitkey_link::{
     PeerIdentity,
@@ -20,51 +17,13 @@ use splitkey_link::{
     validate_name,
 };
 use splitkey_network::{BlockChange, Blocks, IpNet};
+use splitkey_replication::Replicator;
 use tokio::task::spawn_blocking;
 
 use crate::operations::{propose_in_order, reject_as_invalid, reject_as_unavailable};
 
-/// Measures the catalog's elapsed time, from which timed blocks count.
-#[derive(Clone)]
-struct BlockClock {
-    catalog: Catalog,
-    stopwatch: Arc<Mutex<Stopwatch>>,
-}
-
-impl BlockClock {
-    /// A stopwatch loses time unless it reads each state.
-    fn start(catalog: &Catalog) -> Self {
-        let clock = Self {
-            catalog: catalog.clone(),
-            stopwatch: Arc::default(),
-        };
-        let (follower, mut states) = (clock.clone(), catalog.subscribe());
-        states.mark_changed();
-        splitkey_link::spawn_supervised(async move {
-            while states.changed().await.is_ok() {
-                follower.read_elapsed_time();
-            }
-        });
-        clock
-    }
-
-    fn read_elapsed_time(&self) -> Option<TimeReading> {
-        let mut stopwatch = self.stopwatch.lock();
-        let state = self.catalog.subscribe().borrow().clone();
-        stopwatch.read_time(&state, Instant::now())
-    }
-
-    fn attach_time(&self, command: Command) -> Command {
-        match self.read_elapsed_time() {
-            Some(reading) => Command::Timed(reading, command.into()),
-            None => command,
-        }
-    }
-}
-
-pub(crate) fn create_admin_routes(catalog: &Catalog) -> Routes {
-    let reader_clock = BlockClock::start(catalog);
-    let writer_clock = reader_clock.clone();
+pub(crate) fn create_admin_routes(catalog: &Catalog, replicator: &Replicator) -> Routes {
+    let [reader_clock, writer_clock] = [(); 2].map(|()| replicator.clone());
     let [rules_reader, rules_writer, blocks_reader, blocks_writer] =
         [(); 4].map(|()| catalog.clone());
     Routes::default()
