@@ -302,7 +302,7 @@ impl Publication<'_> {
         }
     }
 
-    async fn has_seventh_format(&self) -> Result<bool> {
+    async fn supports_archive_records(&self) -> Result<bool> {
         Ok(self.session.call(GetFormatVersion {}).await? >= FormatVersion::SEVENTH)
     }
 
@@ -328,7 +328,7 @@ impl Publication<'_> {
                 (plan.compared_paths.iter().chain(named).cloned()).map(Change::MarkCompared),
             );
         }
-        if !newer_records.is_empty() && self.has_seventh_format().await? {
+        if !newer_records.is_empty() && self.supports_archive_records().await? {
             records.extend(newer_records);
         }
         Ok(records)
@@ -337,7 +337,7 @@ impl Publication<'_> {
     /// Returns the expiry of a path that stays for at least `delay` after the commit.
     async fn create_expiry(&self, delay: Duration) -> Result<PathExpiry> {
         // Catalog format 6 rounds the time of the commit down.
-        let margin = u64::from(!self.has_seventh_format().await?);
+        let margin = u64::from(!self.supports_archive_records().await?);
         let seconds = (delay.as_secs_f64().ceil() as u64).saturating_add(margin);
         Ok(match u32::try_from(seconds) {
             Ok(seconds @ ..=MAX_EXPIRY_DELAY) => PathExpiry::Delay(seconds),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use splitkey_admin_api::publishing::{GetAttributes, GetPrivatePaths, GetProvenances, Scope};
-use splitkey_catalog::state::{CatalogPath, Change, Content, PathExpiry};
+use splitkey_catalog::state::{CatalogPath, Change, Content, GenerationArchives, PathExpiry};
 
 use super::{
     Deletion, PatternSet, Plan, Planner, PublishError, Result,
@@ -91,7 +91,7 @@ impl Planner<'_> {
         }
         if nested_archives == Some(NestedArchives::Keep) {
             kept_archives.extend(
-                self.list_nested_archives(target_generation, &prefix, &archives)
+                self.list_nested_archives(target_generation, &target_archives, &prefix, &archives)
                     .await?,
             );
         }
@@ -202,8 +202,14 @@ impl Planner<'_> {
             )
             .await?;
         } else if nested_archives.is_none() && !prefix.is_root() {
-            self.check_nested_archives(target_generation, &prefix, &archives, &plan)
-                .await?;
+            self.check_nested_archives(
+                target_generation,
+                &target_archives,
+                &prefix,
+                &archives,
+                &plan,
+            )
+            .await?;
         }
         Ok(plan)
     }
@@ -212,6 +218,7 @@ impl Planner<'_> {
     async fn list_nested_archives(
         self,
         target_generation: u64,
+        target_archives: &GenerationArchives,
         prefix: &CatalogPath,
         archives: &Archives,
     ) -> Result<BTreeSet<CatalogPath>> {
@@ -219,7 +226,9 @@ impl Planner<'_> {
             first_generation: target_generation + 1,
         };
         Ok((self.session.call(request).await?.into_values())
-            .filter_map(|later| archives.find_containing(&later.prefix?))
+            .filter_map(|later| later.prefix)
+            .chain(target_archives.published_later.iter().cloned())
+            .filter_map(|later_prefix| archives.find_containing(&later_prefix))
             .filter(|&archive| archive != prefix && prefix.contains(archive))
             .cloned()
             .collect())
@@ -229,6 +238,7 @@ impl Planner<'_> {
     async fn check_nested_archives(
         self,
         target_generation: u64,
+        target_archives: &GenerationArchives,
         prefix: &CatalogPath,
         archives: &Archives,
         plan: &Plan,
@@ -237,7 +247,7 @@ impl Planner<'_> {
             return Ok(());
         }
         let nested = self
-            .list_nested_archives(target_generation, prefix, archives)
+            .list_nested_archives(target_generation, target_archives, prefix, archives)
             .await?;
         let reverted =
             iter_changed_paths(plan).find_map(|path| find_outermost_archive(&nested, path));

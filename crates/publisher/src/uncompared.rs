@@ -89,7 +89,9 @@ pub(super) fn list_compared_paths(directories: &[SourceDirectory]) -> Vec<Catalo
     while let Some(path) = pending.pop_front() {
         let children = (directories.get(&path))
             .filter(|directory| {
-                directory.children.len() * size_of::<CatalogPath>() <= MAX_COMPARED_SIZE
+                // Only a published child shows that the directory itself is compared.
+                !directory.children.is_empty()
+                    && directory.children.len() * size_of::<CatalogPath>() <= MAX_COMPARED_SIZE
             })
             .map(|directory| {
                 let published = directory

@@ -21,9 +21,9 @@ def check_archive(cluster, prefix):
     first = cluster.publish_files(files, "--prefix", prefix).stdout.split()[1]
     cluster.publish_files({"index": b"2", "short": b"short"}, "--prefix", prefix, "--delete-after", "1h")
     third = cluster.publish_files({"index": b"3"}, "--prefix", prefix, "--delete-after", "1s").stdout.split()[1]
-    assert wait_until(lambda: fetch_path(cluster, f"{prefix}/short")[0] == 404, 60) is not None, prefix
+    assert wait_until(lambda: fetch_path(cluster, f"{prefix}/short")[0] == 404, 60), prefix
     cluster.publish_files({"index": b"4"}, "--prefix", prefix)
-    assert wait_until(lambda: cluster.run_command("ls", prefix, "--generation", first).returncode, 60) is not None
+    assert wait_until(lambda: cluster.run_command("ls", prefix, "--generation", first).returncode, 60)
     run_checked(cluster, "rollback", third, "--prefix", prefix)
     assert fetch_path(cluster, f"{prefix}/index")[-1] == b"3"
     assert json.loads(run_checked(cluster, "ls", f"{prefix}/long", "--json").stdout)["expires_at"]
@@ -52,7 +52,7 @@ def test_durations_continue_through_upgrade():
         assert refused.returncode == 1 and "format 7" in refused.output, refused.output
 
         restart_origin(cluster.origins[2], BINARY)
-        assert wait_until(lambda: cluster.run_command("archives remove", "/mixed-old").returncode == 0, 60) is not None
+        assert wait_until(lambda: cluster.run_command("archives remove", "/mixed-old").returncode == 0, 60)
         check_both_commands("raised")
         for prefix in ("/mixed-old", "/mixed-new", "/raised-old", "/raised-new"):
             assert fetch_path(cluster, f"{prefix}/long")[0] == 200

@@ -34,7 +34,7 @@ def test_removed_inner_archive_keeps_outer_history():
         for version in range(17):
             publish_release("/fedora", version)
         if not IS_CONTROL:
-            assert wait_until(lambda: "/debian/dists" not in run_checked(cluster, "history").stdout, 40) is not None
+            assert wait_until(lambda: "/debian/dists" not in run_checked(cluster, "history").stdout, 40)
             refused = cluster.run_command("rollback", generations[1], "--prefix", "/debian")
             assert "not retained for the archive /debian/dists" in refused.output
         # Oldest first, because each rollback is a version too.

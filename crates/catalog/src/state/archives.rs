@@ -15,8 +15,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CatalogPath, CatalogState, Generation, Rejection, Totals, Tree, limits::MAX_PREFIX_COUNT,
-    tree::Node, versions::VersionContent,
+    CatalogPath, CatalogState, Generation, History, Rejection, Totals, Tree,
+    limits::{MAX_ARCHIVE_DEPTH, MAX_PREFIX_COUNT},
+    tree::Node,
+    versions::VersionContent,
 };
 
 /// The last `publish` that changed an archive, or that named its prefix.
@@ -135,35 +137,49 @@ impl Archives {
             *last_publish = Some(publish.clone());
         }
     }
+}
 
-    /// Tells whether a credential for `granted_prefix` may have `added_count` more archives.
-    fn has_room(&self, granted_prefix: &CatalogPath, added_count: usize) -> bool {
-        self.0.len() + added_count <= MAX_PREFIX_COUNT
-            || self.iter_within(granted_prefix).count() + added_count <= MAX_PREFIX_COUNT
+/// Fails unless a credential for `granted_prefix` may begin the archives `added`. Those that have ended
+/// count while they have a history, because each commit above them examines them.
+fn check_room<'a>(
+    history: &History,
+    granted_prefix: &CatalogPath,
+    added: impl IntoIterator<Item = &'a CatalogPath>,
+) -> Result<(), Rejection> {
+    let mut added_count = 0;
+    for archive in added {
+        if archive.iter_ancestors().count() > MAX_ARCHIVE_DEPTH {
+            return Err(Rejection::Refused(format!(
+                "{archive} has more than {MAX_ARCHIVE_DEPTH} components, so it cannot be an archive"
+            )));
+        }
+        added_count += usize::from(history.get_versions(archive).is_empty());
     }
+    let has_room = added_count == 0
+        || history.versions.len() + added_count <= MAX_PREFIX_COUNT
+        || history.iter_archives_within(granted_prefix).count() + added_count <= MAX_PREFIX_COUNT;
+    has_room.then_some(()).ok_or_else(|| {
+        Rejection::Refused(format!(
+            "{granted_prefix} may have at most {MAX_PREFIX_COUNT} archives, including ended ones with a history"
+        ))
+    })
+}
 
-    /// Returns whether `changes` add or remove an archive. Fails if they add too many.
-    pub fn check_changes(
+impl CatalogState {
+    /// Returns whether `changes` add or remove an archive. Fails if they exceed a limit.
+    pub(super) fn check_archive_changes(
         &self,
         changes: &ArchiveChanges,
         granted_prefix: &CatalogPath,
     ) -> Result<bool, Rejection> {
-        let differences = (changes.memberships.iter())
-            .filter(|(prefix, is_member)| self.contains(prefix) != **is_member);
-        let added_count = differences
-            .clone()
-            .filter(|(_, is_member)| **is_member)
-            .count();
-        if added_count > 0 && !self.has_room(granted_prefix, added_count) {
-            return Err(Rejection::Refused(format!(
-                "{granted_prefix} may have at most {MAX_PREFIX_COUNT} archives"
-            )));
-        }
-        Ok(differences.count() > 0)
+        let mut differences = (changes.memberships.iter())
+            .filter(|(prefix, is_member)| self.archives.contains(prefix) != **is_member);
+        let added =
+            (differences.clone()).filter_map(|(prefix, is_member)| is_member.then_some(prefix));
+        check_room(&self.history, granted_prefix, added)?;
+        Ok(differences.next().is_some())
     }
-}
 
-impl CatalogState {
     /// Returns the prefix of the archive to which `path` belongs. `path` has no empty, `.` or `..` components.
     pub fn find_archive(&self, path: &[u8]) -> &CatalogPath {
         (self.archives).find_owner(path.strip_prefix(b"/").unwrap_or(path))
@@ -202,12 +218,13 @@ impl CatalogState {
     ) {
         let history = Arc::make_mut(&mut self.history);
         let Some(prefix) = generation.get_prefix() else {
-            history.append_generation(generation, None, []);
+            history.append_generation(generation, None, granted_prefix, []);
             return;
         };
         let (tree, archives) = (&self.site.tree, &mut self.archives);
         let mut candidates = BTreeSet::from_iter(archives.iter_within(prefix).cloned());
         candidates.extend(history.iter_archives_within(prefix).cloned());
+        let was_archive = archives.contains(prefix);
         let mut has_other_archives = false;
         for archive in &candidates {
             let is_directory = tree.is_directory(archive);
@@ -216,9 +233,10 @@ impl CatalogState {
                 has_other_archives |= archives.set_membership(archive, is_directory);
             }
         }
-        // Past the limit, the published paths belong to the enclosing archive.
-        let published = (generation.published_archive.iter())
-            .filter(|archive| !archives.contains(archive) && archives.has_room(granted_prefix, 1));
+        // Past the limits, the published paths belong to the enclosing archive.
+        let published = (generation.published_archive.iter()).filter(|archive| {
+            !archives.contains(archive) && check_room(history, granted_prefix, [*archive]).is_ok()
+        });
         let mut memberships = BTreeMap::from_iter(published.map(|archive| (archive, true)));
         memberships.extend(
             changes
@@ -248,8 +266,20 @@ impl CatalogState {
         });
         let publish = generation.describe_publish();
         let own_prefix = generation.published_archive.as_ref().unwrap_or(prefix);
-        let owner = archives.find_owner(own_prefix.as_bytes()).clone();
-        let changed = history.append_generation(generation, Some(owner), contents);
+        // An archive's own command changes the enclosing one only as a side effect of its beginning or end.
+        let is_own_command =
+            changes.memberships.is_empty() && (was_archive || archives.contains(prefix));
+        let scope = if is_own_command {
+            prefix
+        } else {
+            granted_prefix
+        }
+        .clone();
+        let owner = Some(archives.find_owner(own_prefix.as_bytes()))
+            .filter(|owner| scope.contains(owner))
+            .unwrap_or(&scope)
+            .clone();
+        let changed = history.append_generation(generation, Some(owner), &scope, contents);
         if let Some(publish) = publish {
             let nested = changed
                 .iter()

@@ -1,6 +1,9 @@
 //! The retained generations: their descriptions, their trees and their expiry.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
@@ -76,6 +79,9 @@ pub struct GenerationArchives {
     pub published: Option<CatalogPath>,
     /// Tells for each archive whether its version is retained.
     pub retention: BTreeMap<CatalogPath, bool>,
+    /// The archives whose own jobs have published since. A command's prefix can be wider than its
+    /// archive, and its generation can have expired.
+    pub published_later: BTreeSet<CatalogPath>,
 }
 
 /// An earlier version of an archive.
@@ -155,7 +161,15 @@ impl CatalogState {
             (!matches!(content, VersionContent::Absent))
                 .then(|| (archive.clone(), content.as_tree().is_some()))
         });
+        let named = (history.generations.iter_after(&number))
+            .filter_map(|(_, later)| later.published_archive.as_ref());
+        let begun = self.iter_archives().filter_map(|(archive, last_publish)| {
+            (matches!(history.get_content(archive, number), VersionContent::Absent)
+                && last_publish.is_none_or(|publish| publish.prefix == *archive))
+            .then_some(archive)
+        });
         Ok(GenerationArchives {
+            published_later: named.chain(begun).cloned().collect(),
             published: retained.and_then(|own| own.published_archive.clone()),
             retention: retention.collect(),
         })

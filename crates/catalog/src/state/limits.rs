@@ -7,6 +7,8 @@ use super::CatalogPath;
 /// For each of a publisher's immutable prefixes, holds, and symlinks whose dates are tracked, and
 /// for the prefixes that one publication names.
 pub(super) const MAX_PREFIX_COUNT: usize = 10_000;
+/// Components of an archive's prefix. Each version has its own copy of the parents.
+pub(super) const MAX_ARCHIVE_DEPTH: usize = 16;
 /// Paths that one `Stage` command may replace or remove, including those below directories.
 pub(super) const MAX_REMOVED_PATHS_PER_BATCH: usize = 65_536;
 

@@ -365,9 +365,7 @@ impl CatalogState {
             .filter(|_| provenance.is_archive)
             .cloned();
         let archive_grant = limits.granted_prefix.clone().unwrap_or_default();
-        let changes_archives = self
-            .archives
-            .check_changes(&archive_changes, &archive_grant)?;
+        let changes_archives = self.check_archive_changes(&archive_changes, &archive_grant)?;
         if !changes_archives && !draft.differs_from(&self.site, prefix) {
             if let Some(prefix) = published_archive {
                 let (time, author) = (time.min(MAX_CLOCK_TIME), provenance.author.clone());

@@ -116,11 +116,13 @@ impl History {
     }
 
     /// Retains `generation`, and starts a version of each archive whose content differs from that in
-    /// `contents`. Returns those archives. `owner` is charged if it is among them or there is none.
+    /// `contents`. Only those at or below `scope` list it, so that it uses up no other archive's history.
+    /// Returns those. `owner` is charged if it is among them or there is none.
     pub fn append_generation(
         &mut self,
         generation: Generation,
         owner: HistoryKey,
+        scope: &CatalogPath,
         contents: impl IntoIterator<Item = (CatalogPath, VersionContent)>,
     ) -> Vec<CatalogPath> {
         let (number, committed_at) = (generation.summary.generation, generation.committed_at);
@@ -147,8 +149,9 @@ impl History {
                 } else {
                     &VersionContent::Absent
                 });
-            let is_change =
-                !matches!(content, VersionContent::Expired) && !content.is_equivalent(known);
+            let is_change = scope.contains(&archive)
+                && !matches!(content, VersionContent::Expired)
+                && !content.is_equivalent(known);
             let role = if is_change {
                 VersionRole::Shared
             } else {
@@ -220,7 +223,7 @@ impl History {
     }
 }
 
-/// Discards the versions without content that make no difference to any of the `listed` generations.
+/// Discards the versions that make no difference to any of the `listed` generations, which include the current one.
 fn discard_unused_versions(versions: &mut Arc<Vec<Version>>, listed: &BTreeSet<u64>) {
     let mut used: Vec<&Version> = Vec::new();
     for (index, version) in versions.iter().enumerate() {
@@ -231,8 +234,7 @@ fn discard_unused_versions(versions: &mut Arc<Vec<Version>>, listed: &BTreeSet<u
             .last()
             .map_or(&VersionContent::Absent, |previous| &previous.content);
         let is_used = version.is_listed()
-            || version.has_content()
-            || (!version.content.is_equivalent(previous)
+            || ((version.has_content() || !version.content.is_equivalent(previous))
                 && listed
                     .range(version.generation..)
                     .next()

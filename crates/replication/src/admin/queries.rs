@@ -166,14 +166,17 @@ pub(super) async fn get_directory_hashes(
 }
 
 pub(super) async fn get_entries(context: Context, request: GetEntries) -> Reply<GetEntries> {
-    let tree = context
-        .read_tree(request.generation, &request.paths, ReadDepth::OwnArchive)
-        .await?;
-    Ok(request
-        .paths
-        .iter()
-        .map(|path| tree.get_entry(path))
-        .collect())
+    let GetEntries { generation, paths } = request;
+    let state = context.read_state().await?;
+    let tree = state.get_tree_for_paths(generation, &paths, ReadDepth::OwnArchive)?;
+    let entries = Vec::from_iter(paths.iter().map(|path| tree.get_entry(path)));
+    // A directory that only leads to expired archives is unknown, not absent.
+    let absent = (paths.into_iter().zip(&entries)).filter(|(_, entry)| entry.is_none());
+    let absent = Vec::from_iter(absent.map(|(path, _)| path));
+    if !absent.is_empty() {
+        state.get_tree_for_paths(generation, &absent, ReadDepth::NestedArchives)?;
+    }
+    Ok(entries)
 }
 
 pub(super) async fn get_attributes(

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use super::frozen::{self, FrozenState};
 use crate::state::{
-    CatalogPath, ElapsedTime, Generation,
+    CatalogPath, ElapsedTime, Generation, MAX_CLOCK_TIME,
     archives::Archives,
     elapsed_time::Counter,
     versions::{History, VersionContent},
@@ -55,13 +55,23 @@ impl FrozenState {
         archives
     }
 
+    /// Returns the history for the live state machine, in which no commit may follow the counter's start.
     pub(super) fn convert_history(&self) -> History {
+        self.convert_history_until(self.create_counter().get_time())
+    }
+
+    /// Returns the history for the view. Its durations still end by wall clocks, so a commit that was
+    /// moved back to the counter's start would expire early.
+    pub(super) fn create_history_view(&self) -> History {
+        self.convert_history_until(ElapsedTime::from_seconds(MAX_CLOCK_TIME))
+    }
+
+    fn convert_history_until(&self, now: ElapsedTime) -> History {
         let prefixes = self
             .list_all_archives()
             .into_iter()
             .map(|prefix| (prefix, None));
         let (archives, mut history) = (Archives(Arc::new(prefixes.collect())), History::default());
-        let now = self.create_counter().get_time();
         for (number, generation) in self.generations.iter() {
             let contents = archives.0.keys().map(|archive| {
                 let content = match self.is_retained_at(*number, archive) {
@@ -80,7 +90,12 @@ impl FrozenState {
                     true => owner.clone(),
                     false => generation.retained_prefix.clone(),
                 });
-            history.append_generation(convert_generation(generation, now), owner, contents);
+            history.append_generation(
+                convert_generation(generation, now),
+                owner,
+                &CatalogPath::ROOT,
+                contents,
+            );
         }
         history
     }

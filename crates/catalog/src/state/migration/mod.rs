@@ -92,7 +92,7 @@ impl CatalogState {
         match &self.earlier_format {
             Some(earlier) => earlier
                 .history
-                .get_or_init(|| earlier.state.convert_history()),
+                .get_or_init(|| earlier.state.create_history_view()),
             None => &self.history,
         }
     }
