@@ -10,6 +10,7 @@ Got: 200 with the content, because the pin of a transfer between origins counts 
 
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import blake3
@@ -47,11 +48,18 @@ def test_edge_reads_unpublished_blob_during_replication():
                     results.append(connection.is_response_content())
             return any(results)
 
+        def is_replicated():
+            directories = [Path(origin["data_directory"]) for origin in cluster.origins]
+            packs = [path for directory in directories for path in directory.glob("blobs/packs/*")]
+            return sum(files["advisory-0.txt"] in path.read_bytes() for path in packs) > len(cluster.origins) // 2
+
+        # The copies compete with the image for the link, so the requests continue until a majority has the file.
         has_leaked = measure_wait_time(lambda: is_readable(files["advisory-0.txt"]), 25, 0.1) is not None
+        deadline = time.monotonic() + 200
+        while not has_leaked and not is_replicated() and time.monotonic() < deadline:
+            has_leaked = measure_wait_time(lambda: is_readable(files["advisory-0.txt"]), 1, 0.1) is not None
         require_condition(is_readable(b"hello\n"), "a published file is not readable")
-        packs = [path for origin in cluster.origins for path in Path(origin["data_directory"]).glob("blobs/packs/*")]
-        copy_count = sum(files["advisory-0.txt"] in path.read_bytes() for path in packs)
-        require_condition(copy_count > len(cluster.origins) // 2, f"the file was copied to only {copy_count} origins")
+        require_condition(has_leaked or is_replicated(), "the file was not copied to a majority of the origins")
         require_condition(publish.poll() is None, "the publish is still uploading")
         publish.kill()
         require_condition(fetch_responses(cluster, ["/advisory-0.txt"])[0][0] == 404, "the file was never published")
