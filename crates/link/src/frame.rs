@@ -164,10 +164,23 @@ pub struct OriginLoad {
     pub barrier_latency: Duration,
     /// The share of offered connections that the origin takes. The rest go to other origins.
     pub share: NonZeroU8,
+    /// From [`Self::encode_utilization`]. `None` asks edges not to concentrate load.
+    pub utilization: Option<NonZeroU8>,
+    /// It has no vote, so each of its majority barriers takes one more peer.
+    pub is_learner: bool,
 }
 
 impl OriginLoad {
     pub const FULL_SHARE: NonZeroU8 = NonZeroU8::MAX;
+
+    /// `fraction` is the used part of the origin's scarcest resource.
+    pub fn encode_utilization(fraction: f64) -> NonZeroU8 {
+        NonZeroU8::new((fraction * f64::from(u8::MAX)) as u8).unwrap_or(NonZeroU8::MIN)
+    }
+
+    pub fn get_utilization(&self) -> Option<f64> {
+        Some(f64::from(self.utilization?.get()) / f64::from(u8::MAX))
+    }
 }
 
 /// The load of an origin that has sent no `Load` frame.
@@ -176,6 +189,8 @@ impl Default for OriginLoad {
         Self {
             barrier_latency: Duration::ZERO,
             share: Self::FULL_SHARE,
+            utilization: None,
+            is_learner: false,
         }
     }
 }
@@ -431,7 +446,9 @@ impl<'a> OriginFrame<'a> {
                 Self::Load(load) => {
                     let milliseconds = load.barrier_latency.as_millis();
                     payload.put_u16(milliseconds.try_into().unwrap_or(u16::MAX));
-                    payload.put_slice(&[0, 0, load.share.get()]);
+                    payload.put_u8(load.utilization.map_or(0, NonZeroU8::get));
+                    payload.put_u8(load.is_learner.into());
+                    payload.put_u8(load.share.get());
                     0x89
                 }
                 Self::Demand(demand) => {
@@ -525,9 +542,9 @@ impl<'a> OriginFrame<'a> {
                 0x88 => Self::Pong(payload.try_get_u64()?),
                 0x89 => Self::Load(OriginLoad {
                     barrier_latency: Duration::from_millis(payload.try_get_u16()?.into()),
-                    // Two reserved bytes precede it.
-                    share: NonZeroU8::new(take_array::<3>(payload)?[2])
-                        .ok_or(FrameError::Malformed)?,
+                    utilization: NonZeroU8::new(payload.try_get_u8()?),
+                    is_learner: payload.try_get_u8()? & 1 != 0,
+                    share: NonZeroU8::new(payload.try_get_u8()?).ok_or(FrameError::Malformed)?,
                 }),
                 0x8a => Self::Demand(OriginDemand {
                     committed: payload.try_get_u64()?,

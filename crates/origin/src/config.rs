@@ -39,9 +39,10 @@ pub struct OriginConfig {
     pub drain_timeout: Duration,
     /// Origins of one region prove freshness among themselves; see docs/replication.md.
     pub region: Option<String>,
-    /// An obsolete key, which only causes a warning.
-    #[serde(default, skip_serializing)]
-    pub concentrate_load: Option<bool>,
+    /// Edges fill equally near origins one after another. Without it they rotate, which costs more CPU
+    /// time at light load, but exposes fewer connections to one failure. See journal/concentration.md.
+    #[serde(default = "get_default_concentrate_load")]
+    pub concentrate_load: bool,
     /// Private key of the cluster CA, with which this origin renews credentials.
     pub ca_private_key: Option<PathBuf>,
     /// The cluster's origins, this one included.
@@ -69,6 +70,10 @@ fn get_default_metrics_address() -> SocketAddr {
 
 fn get_core_count() -> NonZeroUsize {
     std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+fn get_default_concentrate_load() -> bool {
+    true
 }
 
 fn get_default_input_interval() -> Duration {

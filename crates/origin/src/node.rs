@@ -166,7 +166,8 @@ impl OriginNode {
             token_signer,
         };
         let tag_demand = admission.tag_demand.clone();
-        let load_config = relay::LoadConfig::new(config, tag_demand.clone());
+        let load_config =
+            relay::LoadConfig::new(config, tag_demand.clone(), catalog.clone(), name.clone());
         splitkey_link::spawn_supervised(
             (replicator.clone())
                 .watch_catch_up(move |is_catching_up| tag_demand.set_catching_up(is_catching_up)),

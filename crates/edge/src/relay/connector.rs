@@ -17,12 +17,10 @@ use tokio::{
 use super::{
     Relay,
     assignment::assign_origins_for_hosts,
+    selection::OriginProfile,
     worker::{LinkLatency, LinkState, WorkerHandle},
 };
-use crate::{
-    distance::{MinRoundTrip, OriginDistances},
-    metrics,
-};
+use crate::{distance::OriginDistances, metrics};
 
 /// Jitter makes each delay up to twice as long.
 const RETRY_DELAYS: ExponentialBuilder = ExponentialBuilder::new()
@@ -64,7 +62,10 @@ pub(super) async fn maintain_links(
             credentials: credentials.clone(),
             origin: origin.clone(),
             latency: latency.clone(),
-            round_trip: distances.get_estimator(origin),
+            profile: OriginProfile {
+                name: origin.name.as_str().into(),
+                round_trip: distances.get_estimator(origin),
+            },
         };
         splitkey_link::spawn_supervised(maintain_link(target, receiver));
         LinkTask {
@@ -122,7 +123,7 @@ struct LinkTarget {
     credentials: Credentials,
     origin: Endpoint,
     latency: LinkLatency,
-    round_trip: Arc<MinRoundTrip>,
+    profile: OriginProfile,
 }
 
 /// A link that is not assigned keeps its connections, but is not established again.
@@ -175,9 +176,9 @@ async fn run_link(
         credentials,
         origin,
         latency,
-        round_trip,
+        profile,
     } = target;
-    let mut state = worker.add_link(stream, latency.clone(), round_trip.clone());
+    let mut state = worker.add_link(stream, latency.clone(), profile.clone());
     loop {
         let needs_replacement = match &*state.borrow_and_update() {
             LinkState::Closed(error) => return error.to_string(),
@@ -205,7 +206,7 @@ async fn run_link(
                 tracing::info!(%origin, "replacing a relay link");
                 drop(state);
                 worker.retire_links();
-                state = worker.add_link(stream, latency.clone(), round_trip.clone());
+                state = worker.add_link(stream, latency.clone(), profile.clone());
             }
         }
     }

@@ -245,7 +245,7 @@ impl Link {
         let (expected_value, sent_at) = self.last_ping;
         if value == expected_value {
             self.candidate.record_round_trip(now - sent_at, now);
-            self.needs_padding = self.candidate.round_trip.get_estimate()
+            self.needs_padding = self.candidate.origin.round_trip.get_estimate()
                 > Some(WIDE_AREA_ROUND_TRIP)
                 && (self.candidate.get_latency().zip(least_latency))
                     .is_some_and(|(latency, least)| is_equally_near(latency, least));
@@ -270,7 +270,12 @@ impl Link {
             + match self.liveness {
                 Liveness::Responsive => {
                     config.failover_timeout
-                        + 2 * self.candidate.round_trip.get_estimate().unwrap_or_default()
+                        + 2 * self
+                            .candidate
+                            .origin
+                            .round_trip
+                            .get_estimate()
+                            .unwrap_or_default()
                 }
                 Liveness::Unresponsive => silence_timeout.saturating_sub(config.failover_timeout),
                 Liveness::Silent => unavailable_timeout - silence_timeout,

@@ -19,6 +19,7 @@ mod poller;
 mod queue;
 mod read_schedule;
 mod selection;
+mod window;
 mod worker;
 
 use std::{

@@ -1,22 +1,26 @@
 //! Chooses the origin of a new connection: the nearest one that has capacity. Does no I/O.
 //!
 //! Origins that are about equally near form a tier. The connection is offered to the tiers in
-//! ascending order of latency, and within each in a weighted rotation by spare tag capacity. Each
-//! origin takes the share of such offers that it has announced.
+//! ascending order of latency, and within each in a rotation over the tier's window, weighted by spare
+//! tag capacity. Each origin takes the share of such offers that it has announced.
 
 use std::{
+    ops::Deref,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use splitkey_link::frame::{OriginDemand, OriginLoad};
 
+use super::window::{TARGET_TAG_UTILIZATION, TARGET_UTILIZATION, compute_window};
 use crate::distance::MinRoundTrip;
 
 /// A new link is pinged this many times in a row, so that one slow sample cannot decide its latency.
 const INITIAL_SAMPLE_COUNT: usize = 4;
 /// Latencies that differ by less than this, plus an eighth, count as equal.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(10);
+/// Of a candidate's `deficit`, in connections.
+const MAX_DEFICIT: f64 = 2.0;
 
 /// Whether `latency` counts as no more than `least_latency`.
 pub(super) fn is_equally_near(latency: Duration, least_latency: Duration) -> bool {
@@ -38,10 +42,17 @@ impl OfferCounter {
     }
 }
 
+/// What all links of this process to one origin share.
+#[derive(Clone, Default)]
+pub(super) struct OriginProfile {
+    pub name: Arc<str>,
+    pub round_trip: Arc<MinRoundTrip>,
+}
+
 /// What a worker knows about the origin at the end of one link.
 #[derive(Default)]
 pub(super) struct Candidate {
-    pub round_trip: Arc<MinRoundTrip>,
+    pub origin: OriginProfile,
     sample_count: usize,
     pub load: OriginLoad,
     /// `None` until the origin has reported it.
@@ -55,7 +66,7 @@ pub(super) struct Candidate {
 
 impl Candidate {
     pub fn record_round_trip(&mut self, sample: Duration, now: Instant) {
-        self.round_trip.record_sample(sample, now);
+        self.origin.round_trip.record_sample(sample, now);
         self.sample_count += 1;
     }
 
@@ -65,11 +76,18 @@ impl Candidate {
 
     /// Returns the time from sending a request on this link to receiving its head.
     pub fn get_latency(&self) -> Option<Duration> {
-        Some(self.round_trip.get_estimate()? + self.load.barrier_latency)
+        Some(self.origin.round_trip.get_estimate()? + self.load.barrier_latency)
     }
 
     pub fn has_content(&self) -> bool {
         self.demand.is_none_or(|demand| !demand.is_catching_up)
+    }
+
+    /// Returns `None` if the origin asks edges not to concentrate load.
+    pub fn get_utilization(&self) -> Option<f64> {
+        let tag_utilization = self.demand.map_or(0.0, |demand| demand.get_utilization());
+        let scale = TARGET_UTILIZATION / TARGET_TAG_UTILIZATION;
+        Some(self.load.get_utilization()?.max(scale * tag_utilization))
     }
 
     /// Returns whether the origin is nearly full, and its latency. An unmeasured link is last.
@@ -84,9 +102,37 @@ impl Candidate {
     }
 }
 
-/// Returns the key of the candidate that takes the connection.
-pub(super) fn choose_origin<Key: Copy>(mut candidates: Vec<(Key, &mut Candidate)>) -> Option<Key> {
-    candidates.sort_by_key(|(_, candidate)| candidate.get_tier_key());
+/// Sorts `candidates` by tier, and each tier in an order that is the same on all edges. Returns the
+/// tiers' lengths.
+pub(super) fn rank_origins<Key>(
+    candidates: &mut [(Key, impl Deref<Target = Candidate>)],
+) -> Vec<usize> {
+    // Other threads change the round trips, so each key must be read only once.
+    candidates.sort_by_cached_key(|(_, candidate)| candidate.get_tier_key());
+    let (mut rest, mut tier_lengths) = (candidates, Vec::new());
+    while let Some(((_, first), others)) = rest.split_first() {
+        let (is_tier_full, least_latency) = first.get_tier_key();
+        let others = others.iter().take_while(|(_, candidate)| {
+            let (is_full, latency) = candidate.get_tier_key();
+            is_full == is_tier_full && is_equally_near(latency, least_latency)
+        });
+        let tier_length = 1 + others.count();
+        let tier;
+        (tier, rest) = rest.split_at_mut(tier_length);
+        tier.sort_by(|(_, left), (_, right)| {
+            (left.load.is_learner, &left.origin.name)
+                .cmp(&(right.load.is_learner, &right.origin.name))
+        });
+        tier_lengths.push(tier_length);
+    }
+    tier_lengths
+}
+
+/// Returns the key of the candidate that takes the connection. With `is_surge`, whole tiers rotate.
+pub(super) fn choose_origin<Key: Copy>(
+    mut candidates: Vec<(Key, &mut Candidate)>,
+    is_surge: bool,
+) -> Option<Key> {
     if candidates
         .iter()
         .any(|(_, candidate)| candidate.has_content())
@@ -95,38 +141,38 @@ pub(super) fn choose_origin<Key: Copy>(mut candidates: Vec<(Key, &mut Candidate)
     }
     let mut tier_start = 0;
     // No `share` is zero, so the loop ends.
-    loop {
-        let rest = &mut candidates[tier_start..];
-        let (is_tier_full, least_latency) = rest.first()?.1.get_tier_key();
-        let tier_length = rest.partition_point(|(_, candidate)| {
-            let (is_full, latency) = candidate.get_tier_key();
-            is_full == is_tier_full && is_equally_near(latency, least_latency)
-        });
-        if let Some(key) = offer_to_tier(&mut rest[..tier_length]) {
-            return Some(key);
-        }
+    (rank_origins(&mut candidates).into_iter().cycle()).find_map(|tier_length| {
+        let key = offer_to_tier(&mut candidates[tier_start..][..tier_length], is_surge);
         tier_start = (tier_start + tier_length) % candidates.len();
-    }
+        key
+    })
 }
 
-/// Smooth weighted round robin. Reorders `tier`.
-fn offer_to_tier<Key: Copy>(tier: &mut [(Key, &mut Candidate)]) -> Option<Key> {
-    let has_demands = tier.iter().all(|(_, candidate)| candidate.demand.is_some());
-    let get_weight = |candidate: &Candidate| match candidate.demand {
-        Some(demand) if has_demands => demand.get_weight(),
-        _ => 1.0,
-    };
-    let total_weight: f64 = tier
-        .iter()
-        .map(|(_, candidate)| get_weight(candidate))
-        .sum();
-    for (_, candidate) in &mut *tier {
-        // The bound keeps declined offers from accumulating.
-        candidate.deficit =
-            (candidate.deficit + get_weight(candidate) / total_weight).clamp(-2.0, 2.0);
+/// Smooth weighted round robin.
+fn offer_to_tier<Key: Copy>(tier: &mut [(Key, &mut Candidate)], is_surge: bool) -> Option<Key> {
+    let candidates = tier.iter().map(|(_, candidate)| candidate);
+    let has_demands = (candidates.clone()).all(|candidate| candidate.demand.is_some());
+    let is_concentrated =
+        !is_surge && (candidates.clone()).all(|candidate| candidate.load.utilization.is_some());
+    let window =
+        compute_window(candidates.clone().map(|candidate| {
+            (candidate.get_utilization().filter(|_| is_concentrated)).unwrap_or(1.0)
+        }));
+    let weights = Vec::from_iter(candidates.zip(window).map(|(candidate, part)| {
+        let demand = candidate.demand.filter(|_| has_demands);
+        part * demand.map_or(1.0, |demand| demand.get_weight())
+    }));
+    let total_weight: f64 = weights.iter().sum();
+    for ((_, candidate), weight) in tier.iter_mut().zip(weights) {
+        // The bound keeps declined offers from accumulating. An origin outside the window is last.
+        candidate.deficit = match weight {
+            0.0 => -MAX_DEFICIT,
+            _ => (candidate.deficit + weight / total_weight).clamp(-MAX_DEFICIT, MAX_DEFICIT),
+        };
     }
-    tier.sort_by(|(_, left), (_, right)| right.deficit.total_cmp(&left.deficit));
-    tier.iter_mut().find_map(|(key, candidate)| {
+    let mut queue = Vec::from_iter(tier);
+    queue.sort_by(|(_, left), (_, right)| right.deficit.total_cmp(&left.deficit));
+    queue.into_iter().find_map(|(key, candidate)| {
         let is_taken = candidate.offers.take_offer(candidate.load.share.get());
         candidate.deficit -= f64::from(is_taken);
         is_taken.then_some(*key)
@@ -163,7 +209,8 @@ mod tests {
     fn count_choices<const N: usize>(mut candidates: [Candidate; N]) -> [u32; N] {
         let mut counts = [0; N];
         for _ in 0..300 {
-            counts[choose_origin(candidates.iter_mut().enumerate().collect()).unwrap()] += 1;
+            let candidates = candidates.iter_mut().enumerate().collect();
+            counts[choose_origin(candidates, false).unwrap()] += 1;
         }
         counts
     }
@@ -173,7 +220,28 @@ mod tests {
         let mut candidates = [150, 20, 100, 24].map(|latency| create_candidate(latency, 255));
         candidates[1] = create_with_demand((20, 0, 1000));
         assert_eq!(count_choices(candidates), [0, 150, 0, 150]);
-        assert_eq!(choose_origin::<()>(Vec::new()), None);
+        assert_eq!(choose_origin::<()>(Vec::new(), false), None);
+    }
+
+    #[test]
+    fn light_load_fills_the_nearest_voters_in_the_order_of_their_names() {
+        let create_candidates = |utilization: f64| {
+            [(20, "d"), (24, "c"), (22, "b"), (100, "a")].map(|(latency, name)| {
+                let mut candidate = create_candidate(latency, 255);
+                candidate.origin.name = name.into();
+                candidate.load.utilization = Some(OriginLoad::encode_utilization(utilization));
+                candidate
+            })
+        };
+        assert_eq!(count_choices(create_candidates(0.1)), [0, 0, 300, 0]);
+        assert_eq!(count_choices(create_candidates(0.25)), [0, 57, 243, 0]);
+        assert_eq!(count_choices(create_candidates(0.5)), [100, 100, 100, 0]);
+        let mut candidates = create_candidates(0.1);
+        candidates[2].load.is_learner = true;
+        assert_eq!(count_choices(candidates), [0, 300, 0, 0]);
+        let mut candidates = create_candidates(0.1);
+        candidates[0].load.utilization = None;
+        assert_eq!(count_choices(candidates), [100, 100, 100, 0]);
     }
 
     #[test]

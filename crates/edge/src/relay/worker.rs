@@ -31,8 +31,8 @@ use super::{
     client_rate::MAX_UNSENT_LENGTH,
     listener::Acceptor,
     poller::{Poller, Registry, TIMER_TOKEN, WAKE_TOKEN},
+    selection::OriginProfile,
 };
-use crate::distance::MinRoundTrip;
 
 /// A client's token is its index, and a link's token is its index plus this value.
 const FIRST_LINK_TOKEN: usize = 1 << 30;
@@ -82,7 +82,7 @@ struct LinkSocket {
     needs_replacement: bool,
     state: watch::Sender<LinkState>,
     latency: LinkLatency,
-    round_trip: Arc<MinRoundTrip>,
+    origin: OriginProfile,
 }
 
 impl WorkerHandle {
@@ -134,7 +134,7 @@ impl WorkerHandle {
         &self,
         stream: RelayStream,
         latency: LinkLatency,
-        round_trip: Arc<MinRoundTrip>,
+        origin: OriginProfile,
     ) -> watch::Receiver<LinkState> {
         let (state, receiver) = watch::channel(LinkState::Live);
         self.send(Message::Link(Box::new(LinkSocket {
@@ -143,7 +143,7 @@ impl WorkerHandle {
             needs_replacement: false,
             state,
             latency,
-            round_trip,
+            origin,
         })));
         receiver
     }
@@ -367,7 +367,7 @@ impl<Source: ContentSource> Worker<Source> {
             }
             Message::Link(link) => {
                 let link_index = self.engine.add_link(now);
-                (self.engine).set_round_trip(link_index, link.round_trip.clone());
+                self.engine.set_origin(link_index, link.origin.clone());
                 let result = self.handle.registry.register_urgent(
                     &link.stream,
                     FIRST_LINK_TOKEN + link_index,

@@ -1,4 +1,5 @@
-//! Derives the share of new connections that a worker asks edges for from its utilization.
+//! Measures the utilization that a worker announces, and derives from it the share of new connections
+//! that the worker takes.
 //!
 //! Bulk tags do not count here. Edges balance them by the committed demand.
 
@@ -10,6 +11,7 @@ use std::{
 
 use prometheus::{Gauge, register_gauge};
 use rustix::time::{ClockId, clock_gettime};
+use splitkey_catalog::Catalog;
 use splitkey_link::frame::OriginLoad;
 
 use crate::{admission::TagDemand, config::OriginConfig, metrics::METRICS};
@@ -19,6 +21,12 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const SPILL_TARGET: f64 = 0.8;
 /// Edges learn of a change with the connections that they still open.
 const MIN_SHARE: f64 = 1.0 / 64.0;
+/// The announced utilization rises at once and falls with this half-life, so that the gaps between
+/// bursts do not narrow the edges' window.
+const UTILIZATION_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A single thread counts with this part of its utilization, so that an origin uses its other threads
+/// before edges use other origins.
+const THREAD_WEIGHT: f64 = 2.0 / 3.0;
 
 static DEMAND_CORES: LazyLock<Gauge> = LazyLock::new(|| {
     create_gauge(
@@ -66,41 +74,63 @@ impl ShareController {
 #[derive(Clone)]
 pub struct LoadConfig {
     /// Per second, in the order of [`read_totals`].
-    rates: [f64; 3],
+    rates: [f64; 4],
     max_connections: f64,
     core_count: f64,
     tag_demand: TagDemand,
+    concentrates_load: bool,
+    catalog: Catalog,
+    origin_name: String,
 }
 
 impl LoadConfig {
-    pub fn new(config: &OriginConfig, tag_demand: TagDemand) -> Self {
-        if config.concentrate_load.is_some() {
-            tracing::warn!(
-                "key `concentrate_load` has no effect and should be removed: edges balance origins by their demand"
-            );
-        }
+    pub fn new(
+        config: &OriginConfig,
+        tag_demand: TagDemand,
+        catalog: Catalog,
+        origin_name: String,
+    ) -> Self {
         let admission = &config.admission;
         let uplink_rate = match admission.uplink_megabits_per_second {
             0 => f64::INFINITY,
             megabits => f64::from(megabits) * 1e6 / 8.0,
         };
         Self {
-            rates: [1.0, uplink_rate, admission.handshakes_per_second.into()],
+            rates: [
+                1.0,
+                config.workers.get() as f64,
+                uplink_rate,
+                admission.handshakes_per_second.into(),
+            ],
             max_connections: admission.max_connections.into(),
             core_count: config.workers.get() as f64,
             tag_demand,
+            concentrates_load: config.concentrate_load,
+            catalog,
+            origin_name,
         }
+    }
+
+    fn is_learner(&self) -> bool {
+        let cluster = self.catalog.subscribe_cluster();
+        let members = &cluster.borrow().members;
+        !(members.iter()).any(|member| member.endpoint.name == self.origin_name && member.is_voter)
     }
 }
 
-/// Returns the CPU seconds of this thread, the bytes sent and the handshakes.
-fn read_totals() -> [f64; 3] {
-    let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
-    let sum_counters = |counters: &[prometheus::IntCounter]| {
-        counters.iter().map(|counter| counter.get() as f64).sum()
+fn sum_counters(counters: &[prometheus::IntCounter]) -> f64 {
+    counters.iter().map(|counter| counter.get() as f64).sum()
+}
+
+/// Returns the CPU seconds of this thread and of the process, the bytes sent and the handshakes.
+fn read_totals() -> [f64; 4] {
+    let read_seconds = |clock| {
+        let time = clock_gettime(clock);
+        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
     };
     [
-        cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
+        read_seconds(ClockId::ThreadCPUTime),
+        read_seconds(ClockId::ProcessCPUTime),
         sum_counters(&METRICS.sent_bytes),
         sum_counters(&METRICS.handshakes),
     ]
@@ -109,8 +139,11 @@ fn read_totals() -> [f64; 3] {
 /// Must stay on one worker's thread.
 pub(super) struct LoadSampler {
     config: LoadConfig,
-    totals: [f64; 3],
+    totals: [f64; 4],
     sampled_at: Instant,
+    announced_utilization: f64,
+    process_utilization: f64,
+    refusal_count: f64,
     controller: ShareController,
 }
 
@@ -120,6 +153,9 @@ impl LoadSampler {
             config,
             totals: read_totals(),
             sampled_at: now,
+            announced_utilization: 0.0,
+            process_utilization: 0.0,
+            refusal_count: sum_counters(&METRICS.refusals),
             controller: ShareController::new(),
         }
     }
@@ -135,11 +171,27 @@ impl LoadSampler {
         self.sampled_at = now;
         let connection_utilization =
             METRICS.open_connections.get() as f64 / self.config.max_connections;
-        let utilization = (self.totals.iter().zip(previous_totals))
-            .zip(self.config.rates)
-            .map(|((total, previous), rate)| (total - previous) / (rate * elapsed.as_secs_f64()))
-            .fold(connection_utilization.max(0.0), f64::max);
-        let share = self.controller.update_share(utilization);
+        let [thread, process, uplink, handshakes] = std::array::from_fn(|index| {
+            let amount = self.totals[index] - previous_totals[index];
+            amount / (self.config.rates[index] * elapsed.as_secs_f64())
+        });
+        let limit_utilization = connection_utilization.max(uplink).max(handshakes);
+        let share = self.controller.update_share(limit_utilization.max(thread));
+        let decay = (-elapsed.div_duration_f64(UTILIZATION_HALF_LIFE)).exp2();
+        // The process's time includes bursts of optional work, so only its mean counts.
+        self.process_utilization = self.process_utilization * decay + process * (1.0 - decay);
+        // Budgets are per origin, so whatever this one refuses, others may admit.
+        let refusal_count = sum_counters(&METRICS.refusals);
+        let has_refused = std::mem::replace(&mut self.refusal_count, refusal_count) < refusal_count;
+        self.announced_utilization = [
+            limit_utilization,
+            self.process_utilization,
+            THREAD_WEIGHT * thread,
+            has_refused.into(),
+        ]
+        .into_iter()
+        .fold(self.announced_utilization * decay, f64::max)
+        .min(1.0);
         let demand = self.config.tag_demand.get_demand();
         DEMAND_CORES.set(demand.get_utilization() * self.config.core_count);
         COMMITTED_RATE.set(demand.committed as f64);
@@ -147,6 +199,9 @@ impl LoadSampler {
         Some(OriginLoad {
             barrier_latency: Duration::from_millis(get_barrier_latency().as_millis() as u64),
             share: NonZeroU8::new(share).unwrap_or(NonZeroU8::MIN),
+            utilization: (self.config.concentrates_load)
+                .then(|| OriginLoad::encode_utilization(self.announced_utilization)),
+            is_learner: self.config.is_learner(),
         })
     }
 }

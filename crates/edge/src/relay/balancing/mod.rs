@@ -9,6 +9,8 @@ mod simulation;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use splitkey_link::frame::OriginDemand;
 
+use super::window::TARGET_TAG_UTILIZATION;
+
 /// The part of an origin's excess over the mean that moves in a second. The control loop does not
 /// overshoot while this times the reports' age in seconds is below 1/e, and is stable below π/2.
 const GAIN: f64 = 0.15;
@@ -30,18 +32,29 @@ pub(super) fn choose_holder(
 /// One round of moves toward equal utilization.
 pub(super) struct Rebalancer {
     holders: Vec<(usize, OriginDemand)>,
-    mean_utilization: f64,
+    /// Origins above it lose downloads to those below it.
+    level: f64,
 }
 
 impl Rebalancer {
-    pub fn new(holders: Vec<(usize, OriginDemand)>) -> Self {
+    /// With `is_concentrated`, downloads move only from origins above [`TARGET_TAG_UTILIZATION`], to the
+    /// first of `holders` that have room for them.
+    pub fn new(holders: Vec<(usize, OriginDemand)>, is_concentrated: bool) -> Self {
         let demands = holders.iter().map(|(_, demand)| demand);
         let committed: f64 = demands.clone().map(|demand| demand.committed as f64).sum();
         let capacity: f64 = demands.map(|demand| demand.capacity as f64).sum();
-        Self {
-            holders,
-            mean_utilization: committed / capacity,
-        }
+        let level = (committed / capacity).max(TARGET_TAG_UTILIZATION * f64::from(is_concentrated));
+        let get_deficit = |demand: &OriginDemand| compute_deficit(demand, level);
+        let mut total_excess: f64 = (holders.iter())
+            .map(|(_, demand)| (-get_deficit(demand)).max(0.0))
+            .sum();
+        let mut holders = holders;
+        holders.retain(|(_, demand)| {
+            let (deficit, is_needed) = (get_deficit(demand), total_excess > 0.0);
+            total_excess -= deficit.max(0.0);
+            is_needed || deficit < 0.0
+        });
+        Self { holders, level }
     }
 
     /// Decides whether a download at the holder with key `source` moves in this round, and to which.
@@ -52,25 +65,24 @@ impl Rebalancer {
         random: &mut impl Rng,
     ) -> Option<usize> {
         let (_, source) = self.holders.iter().find(|(key, _)| *key == source)?;
-        let excess = -self.get_deficit(source);
+        let excess = -compute_deficit(source, self.level);
         // A download that exceeds the excess would only move the imbalance elsewhere.
         if excess <= bytes_per_second
             || !random.random_bool(GAIN * excess / source.committed as f64)
         {
             return None;
         }
-        let max_utilization = source.get_utilization()
-            - RELATIVE_TOLERANCE * self.mean_utilization
-            - MIN_UTILIZATION_GAP;
-        let choice = self
-            .holders
-            .choose_weighted(random, |(_, demand)| self.get_deficit(demand).max(0.0));
+        let max_utilization =
+            source.get_utilization() - RELATIVE_TOLERANCE * self.level - MIN_UTILIZATION_GAP;
+        let choice = self.holders.choose_weighted(random, |(_, demand)| {
+            compute_deficit(demand, self.level).max(0.0)
+        });
         let (key, destination) = choice.ok()?;
         (destination.get_utilization() < max_utilization.min(1.0)).then_some(*key)
     }
+}
 
-    /// Returns the demand that would bring an origin to the mean utilization.
-    fn get_deficit(&self, demand: &OriginDemand) -> f64 {
-        self.mean_utilization * demand.capacity as f64 - demand.committed as f64
-    }
+/// Returns the demand that would bring an origin to the utilization `level`.
+fn compute_deficit(demand: &OriginDemand, level: f64) -> f64 {
+    level * demand.capacity as f64 - demand.committed as f64
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use splitkey_link::frame::OriginDemand;
+use splitkey_link::frame::{OriginDemand, OriginLoad};
 
 use super::{Rebalancer, choose_holder};
 use crate::relay::selection::{Candidate, choose_origin};
@@ -42,6 +42,8 @@ impl Fleet {
         let mut workers = Vec::from_iter((0..worker_count).map(|_| Worker::default()));
         for worker in &mut workers {
             for (index, candidate) in worker.candidates.iter_mut().enumerate() {
+                candidate.origin.name = index.to_string().into();
+                candidate.load.utilization = Some(OriginLoad::encode_utilization(0.0));
                 let milliseconds = if index < near_count { 20 } else { 100 };
                 candidate.record_round_trip(
                     Duration::from_micros(milliseconds * 1000 + random.random_range(0..1000)),
@@ -88,12 +90,12 @@ impl Fleet {
                 candidate.demand = Some(report[*index]);
                 self.is_alive[*index]
             });
-            let origin = choose_origin(candidates).unwrap();
+            let origin = choose_origin(candidates, false).unwrap();
             let rate = random.random_range(625_000..1_875_000) * random.random_range(1..=2);
             worker.downloads.push((origin, rate));
             self.demands[origin].committed += rate;
         }
-        let rebalancer = Rebalancer::new(holders.clone());
+        let rebalancer = Rebalancer::new(holders.clone(), true);
         let workers = self.workers.iter_mut().skip(step % STEPS_PER_SECOND);
         for (origin, rate) in
             (workers.step_by(STEPS_PER_SECOND)).flat_map(|worker| &mut worker.downloads)
@@ -160,5 +162,26 @@ fn demand_converges_without_oscillation_on_delayed_reports() {
         fleet.assert_balanced("after an addition", 1.35, DOWNLOAD_COUNT / 4);
         fleet.run_for(20, 0);
         fleet.assert_balanced("steady again", 1.08, 500);
+    }
+}
+
+#[test]
+fn light_demand_stays_on_the_first_origins_and_spreads_as_it_grows() {
+    let count_used_origins = |fleet: &Fleet| {
+        let utilizations = fleet.iter_utilizations();
+        utilizations
+            .filter(|utilization| *utilization > 0.0)
+            .count()
+    };
+    for seed in 0..3 {
+        let mut fleet = Fleet::new(seed, 600, 8, 1);
+        fleet.run_for(20, DOWNLOAD_COUNT / 40);
+        assert_eq!((count_used_origins(&fleet), fleet.move_count), (1, 0));
+        fleet.run_for(10, DOWNLOAD_COUNT / 16);
+        assert!(fleet.peak_utilization < 0.4);
+        fleet.run_for(30, 0);
+        fleet.run_for(10, 0);
+        assert!(fleet.peak_utilization < 0.23 && fleet.move_count < 100);
+        assert_eq!(count_used_origins(&fleet), 3);
     }
 }

@@ -8,7 +8,6 @@ mod timeouts;
 
 use std::{
     net::SocketAddr,
-    sync::Arc,
     task::Waker,
     time::{Duration, Instant},
 };
@@ -29,9 +28,10 @@ use super::{
     download::Download,
     limits::WriteBacklog,
     link::{Link, LinkHealth},
-    selection::choose_origin,
+    selection::{OriginProfile, choose_origin},
+    window::SurgeDetector,
 };
-use crate::{distance::MinRoundTrip, metrics::Outcome};
+use crate::metrics::Outcome;
 
 /// The low bits of a connection ID are the connection's index, and the others count routes.
 pub(super) const INDEX_BITS: u32 = 22;
@@ -49,6 +49,7 @@ pub struct Engine<Socket, Source: ContentSource> {
     input_buffer: Box<[u8]>,
     route_count: u64,
     random: SmallRng,
+    surge_detector: SurgeDetector,
     /// When [`Self::update_downloads`] is due.
     download_deadline: Option<Instant>,
     /// The descriptors for [`Self::release_descriptors`], each with the end of its download.
@@ -75,6 +76,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             input_buffer: vec![0; INPUT_WINDOW as usize].into(),
             route_count: 0,
             random: SmallRng::seed_from_u64(seed),
+            surge_detector: SurgeDetector::new(now),
             download_deadline: None,
             ended_downloads: Vec::new(),
             sweep_time: now,
@@ -170,9 +172,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         Ok(())
     }
 
-    /// Makes a link use the process's estimate for its origin.
-    pub(super) fn set_round_trip(&mut self, link_index: usize, round_trip: Arc<MinRoundTrip>) {
-        self.links[link_index].candidate.round_trip = round_trip;
+    /// Tells a link what the process knows about its origin.
+    pub(super) fn set_origin(&mut self, link_index: usize, origin: OriginProfile) {
+        self.links[link_index].candidate.origin = origin;
     }
 
     /// Returns the health of the best link.
@@ -413,7 +415,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 is_usable(*link_index, link) && (are_all_expired || !is_expired(link))
             })
             .map(|(link_index, link)| (link_index, &mut link.candidate));
-        let Some(link_index) = choose_origin(candidates.collect()) else {
+        let is_surge = (self.surge_detector).detect_surge(self.connections.len(), now);
+        let Some(link_index) = choose_origin(candidates.collect(), is_surge) else {
             return false;
         };
         let route = self.create_route(index, link_index);

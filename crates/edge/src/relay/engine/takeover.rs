@@ -12,6 +12,7 @@ use crate::{
         ClientSocket, ContentSource,
         balancing::{Rebalancer, choose_holder},
         link::Liveness,
+        selection::rank_origins,
     },
 };
 
@@ -44,7 +45,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Probes the links that have downloads, and moves some away from the busiest origins. Call it
     /// once a second.
     pub(super) fn balance_downloads(&mut self, now: Instant) {
-        let rebalancer = Rebalancer::new(self.iter_holders().collect());
+        let get_candidate = |holder: (usize, _)| (holder, &self.links[holder.0].candidate);
+        let mut holders = Vec::from_iter(self.iter_holders().map(get_candidate));
+        rank_origins(&mut holders);
+        let is_concentrated = (holders.iter()).all(|(_, origin)| origin.load.utilization.is_some());
+        let holders = holders.into_iter().map(|(holder, _)| holder);
+        let rebalancer = Rebalancer::new(holders.collect(), is_concentrated);
         for index in 0..self.connections.capacity() {
             let Some(connection) = self.connections.get(index) else {
                 continue;
