@@ -106,7 +106,8 @@ class Cluster:
             str(region_count),
             *dev_arguments,
         ]
-        for setting in ("tagging.memory_cache_size=256MiB", *origin_settings):
+        # Edges rotate, so that a case's requests reach every origin.
+        for setting in ("tagging.memory_cache_size=256MiB", "concentrate_load=false", *origin_settings):
             self.command += ["--origin-set", setting]
         for setting in ("cache.memory_size=128MiB", *edge_settings):
             self.command += ["--edge-set", setting]

@@ -33,7 +33,6 @@ fn wait_for_balance(origins: &[Node]) -> Result<()> {
 fn running_downloads_leave_a_dead_or_paused_origin_and_move_to_it_when_it_returns() -> Result<()> {
     let options = ClusterOptions::new(3, 1)
         .with_origin_setting("workers=1")
-        .with_origin_setting("concentrate_load=false")
         .with_origin_setting("tagging.outage_reserve=0s")
         .with_origin_setting("tagging.max_lookahead=\"8 MiB\"");
     let cluster = Cluster::start_with(options)?;

@@ -7,6 +7,7 @@ use splitkey_harness::{Client, Cluster, ClusterOptions, Mode, wait_until};
 
 fn create_options() -> ClusterOptions {
     ClusterOptions::new(3, 1)
+        .with_origin_setting("concentrate_load=true")
         .with_edge_setting("relay.workers=1")
         .with_edge_setting("control.discover_origins=false")
 }
@@ -49,7 +50,8 @@ fn add_client(cluster: &Cluster, clients: &mut Vec<Client>) -> Result<()> {
 
 #[test]
 fn light_load_of_all_edges_goes_to_the_first_origin_that_runs() -> Result<()> {
-    let cluster = Cluster::start_with(ClusterOptions::new(3, 2).with_origin_setting("workers=8"))?;
+    let options = ClusterOptions::new(3, 2).with_origin_setting("concentrate_load=true");
+    let cluster = Cluster::start_with(options.with_origin_setting("workers=8"))?;
     let wait_for_counts = |expected_counts: [f64; 3]| {
         wait_until(&format!("the handshakes are {expected_counts:?}"), || {
             count_handshakes(&cluster, 24) == expected_counts

@@ -53,7 +53,9 @@ impl Cluster {
         Self::start_in_group(options, group)
     }
 
-    fn start_in_group(options: ClusterOptions, group: ProcessGroup) -> Result<Self> {
+    /// Unless `options` set `concentrate_load`, edges rotate, so that a test's requests reach every origin.
+    fn start_in_group(mut options: ClusterOptions, group: ProcessGroup) -> Result<Self> {
+        (options.origin_set).insert(0, "concentrate_load=false".into());
         let empty_tree = tempfile::tempdir_in(&group.directory)?.keep();
         DevCluster::start(&find_binary("splitkey")?, &options, &empty_tree, group).map(Self)
     }

@@ -112,6 +112,8 @@ impl Machines {
             ..ClusterOptions::new(origin_count + spare_count, edge_count)
                 .with_regions(edge_count.min(2))
         }
+        // Every origin then has clients, whose histories the checker compares.
+        .with_origin_setting("concentrate_load=false")
         .with_origin_setting(&format!(
             "admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}"
         ));

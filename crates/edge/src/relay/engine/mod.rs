@@ -47,6 +47,7 @@ pub struct Engine<Socket, Source: ContentSource> {
     deferral: deferral::Deferral,
     write_backlog: WriteBacklog,
     input_buffer: Box<[u8]>,
+    literal_buffer: Option<Box<[u8; MAX_LITERAL_LENGTH]>>,
     route_count: u64,
     random: SmallRng,
     surge_detector: SurgeDetector,
@@ -74,6 +75,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             deferral: deferral::Deferral::new(now),
             write_backlog: WriteBacklog::default(),
             input_buffer: vec![0; INPUT_WINDOW as usize].into(),
+            literal_buffer: None,
             route_count: 0,
             random: SmallRng::seed_from_u64(seed),
             surge_detector: SurgeDetector::new(now),
@@ -157,18 +159,19 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         now: Instant,
     ) -> Result<(), FrameError> {
         self.links[link_index].handle_input(now);
-        let output = &mut [0; MAX_LITERAL_LENGTH];
+        let mut output = (self.literal_buffer.take()).unwrap_or_else(|| Box::new([0; _]));
         while let Some((id, mut frame)) = OriginFrame::decode(input)? {
             if let OriginFrame::PackedLiteral { tag, packed } = frame {
                 let decoder = &mut self.links[link_index].literal_decoder;
                 frame = OriginFrame::Literal {
                     content_type: ContentType::ApplicationData as u8,
                     tag,
-                    plaintext: decoder.decode_literal(packed, output)?,
+                    plaintext: decoder.decode_literal(packed, &mut output)?,
                 };
             }
             self.handle_frame(link_index, id, frame, now)?;
         }
+        self.literal_buffer = Some(output);
         Ok(())
     }
 
