@@ -70,6 +70,7 @@ seen once) and T (faults of the tests).
 - [Publishes by prefix, takedowns and failed publishes](several-archives.md)
 - [Keeping one archive from harming another](archive-isolation.md)
 - [Archives as records](archives.md)
+- [Publishing 20 times a second](publish-rate.md)
 - [Durations on a counter of elapsed time](elapsed-time.md)
 - [A mount that disappears](deletion-guard.md)
 - [Speed of publishing](publish-speed.md)

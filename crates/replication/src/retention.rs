@@ -1,17 +1,23 @@
-//! Decides which versions of the archives expire. No archive's publishes use up another's history,
-//! unless the site is past `max_generations`.
-
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
-};
+//! Decides which versions of the archives expire.
+//!
+//! An archive's history reaches back `minimum_retention` at any rate of publishes. Past its limit it is
+//! *thinned*: the gaps between the remaining versions grow in proportion to their age.
 
 use splitkey_catalog::{
     CatalogState,
-    state::{CatalogPath, ElapsedTime, HistoryExpiry, HistoryKey, Version, VersionRole},
+    state::{ElapsedTime, HistoryExpiry, HistoryKey, Version},
 };
 
 use super::PublishingConfig;
+
+/// The site keeps as many versions as this many archives at `max_generations`.
+const FULL_ARCHIVE_COUNT: usize = 32;
+/// However many archives there are, each may keep this many versions besides its `retained_generations`.
+const MIN_THINNED_COUNT: usize = 16;
+/// Thinning frees a share of the limit, so that it does not follow every commit.
+const HEADROOM_DIVISOR: usize = 16;
+/// This share of the limit is for the newest versions, which running publishes compare their sources with.
+const NEWEST_DIVISOR: usize = 4;
 
 pub(super) struct RetentionPlan {
     pub expiries: Vec<HistoryExpiry>,
@@ -19,100 +25,75 @@ pub(super) struct RetentionPlan {
     pub next_deadline: Option<ElapsedTime>,
 }
 
-/// What remains of one archive's history while expiries are chosen.
+/// One archive's history while expiries are chosen.
 struct RemainingHistory<'a> {
     archive: &'a HistoryKey,
-    /// The generations that count toward `max_generations`, oldest first, without the current one.
-    charged: VecDeque<u64>,
-    listed: VecDeque<u64>,
-    last_expired: Option<u64>,
+    /// The listed versions that have not expired, oldest first.
+    lifetimes: Vec<Lifetime>,
+    expired_generations: Vec<u64>,
+}
+
+/// The time for which a version was current, in milliseconds.
+struct Lifetime {
+    generation: u64,
+    start: u64,
+    end: u64,
+}
+
+fn convert_to_milliseconds(time: ElapsedTime) -> u64 {
+    time.get_duration_since(ElapsedTime::default()).as_millis() as u64
+}
+
+impl Lifetime {
+    /// Returns the largest power of two that has a multiple within this lifetime, relative to its age.
+    ///
+    /// So the versions that remain are those that were current at the multiples of some interval, which
+    /// doubles with the age. All archives use the same multiples, which keeps the whole site at those times.
+    fn compute_priority(&self, now: u64) -> f64 {
+        let differing_bits = self.start.wrapping_sub(1) ^ self.end.wrapping_sub(1);
+        let interval = differing_bits.checked_ilog2().map_or(0, |bit| 1u64 << bit);
+        interval as f64 / (now.saturating_sub(self.end) + 1) as f64
+    }
 }
 
 impl RemainingHistory<'_> {
-    fn expire_through(&mut self, generation: u64) {
-        for numbers in [&mut self.charged, &mut self.listed] {
-            numbers.drain(..numbers.partition_point(|number| *number <= generation));
-        }
-        self.last_expired = self.last_expired.max(Some(generation));
-    }
-
-    /// Tells whether the oldest charged generation precedes the newest `retained_generations`.
-    fn has_surplus(&self, config: &PublishingConfig) -> bool {
-        let oldest_retained = self
-            .listed
-            .iter()
-            .rev()
-            .nth(config.retained_generations.max(1) - 1);
-        (self.charged.front().zip(oldest_retained))
-            .is_some_and(|(oldest, retained)| oldest < retained)
-    }
-}
-
-/// Indexes of histories by the components of their archives' prefixes.
-#[derive(Default)]
-struct HistoryTrie<'a> {
-    index: Option<usize>,
-    children: BTreeMap<&'a [u8], Self>,
-    /// Includes the generations of `children`.
-    charged_count: usize,
-}
-
-impl<'a> HistoryTrie<'a> {
-    /// Adds `difference` to the counts on the way to `archive`, and returns its node.
-    fn update_counts(&mut self, archive: &'a HistoryKey, difference: isize) -> &mut Self {
-        let path = archive.as_ref().map_or(&b"\0"[..], CatalogPath::as_bytes);
-        path.split(|byte| *byte == b'/').fold(self, |node, name| {
-            let child = node.children.entry(name).or_default();
-            child.charged_count = child.charged_count.saturating_add_signed(difference);
-            child
-        })
-    }
-
-    /// Descends into the part with the most generations at each level, and returns the history there.
-    /// So a publisher gains no share by using many prefixes below its own. The oldest generation breaks a tie.
-    fn find_largest(&self, histories: &[RemainingHistory]) -> Option<usize> {
-        let own_count = self.index.map_or(0, |index| histories[index].charged.len());
-        let max_count = self
-            .children
-            .values()
-            .map(|child| child.charged_count)
-            .max();
-        (self.children.values())
-            .filter(|child| {
-                child.charged_count > own_count && Some(child.charged_count) == max_count
-            })
-            .filter_map(|child| child.find_largest(histories))
-            .min_by_key(|index| histories[*index].charged.front())
-            .or(self.index)
-    }
-}
-
-/// Expires the oldest generations of the largest archives until `max_generations` are charged. An
-/// archive keeps its newest `retained_generations` while any other has more.
-fn apply_generation_limit(histories: &mut [RemainingHistory], config: &PublishingConfig) {
-    let total_count = 1 + histories.iter().map(|own| own.charged.len()).sum::<usize>();
-    let excess_count = total_count.saturating_sub(config.max_generations.max(1) as usize);
-    if excess_count == 0 {
-        return;
-    }
-    let mut trie = HistoryTrie::default();
-    for (index, history) in histories.iter().enumerate() {
-        trie.update_counts(history.archive, history.charged.len() as isize)
-            .index = Some(index);
-    }
-    for _ in 0..excess_count {
-        let with_surplus = (histories.iter().enumerate())
-            .filter(|(_, history)| history.has_surplus(config))
-            .max_by_key(|(_, history)| (history.listed.len(), Reverse(history.charged[0])));
-        let Some(index) =
-            (with_surplus.map(|(index, _)| index)).or_else(|| trie.find_largest(histories))
-        else {
+    /// Keeps the newest `retained_generations` and then the oldest version, as far as `limit` allows.
+    fn thin(&mut self, limit: usize, config: &PublishingConfig, now: ElapsedTime) {
+        if self.lifetimes.len() <= limit {
             return;
-        };
-        let history = &mut histories[index];
-        history.expire_through(history.charged[0]);
-        trie.update_counts(history.archive, -1);
+        }
+        let newest_count =
+            (config.retained_generations.max(limit / NEWEST_DIVISOR)).clamp(1, limit);
+        let kept_count = (limit - limit / HEADROOM_DIVISOR).max(limit.min(newest_count + 1));
+        let oldest_count = usize::from(newest_count < limit);
+        let (count, now) = (self.lifetimes.len(), convert_to_milliseconds(now));
+        let candidates = &mut self.lifetimes[oldest_count..count - newest_count];
+        candidates.sort_by(|left, right| {
+            (left.compute_priority(now)).total_cmp(&right.compute_priority(now))
+        });
+        let expired = candidates[..count - kept_count].iter();
+        (self.expired_generations).extend(expired.map(|lifetime| lifetime.generation));
     }
+}
+
+/// Returns the number of versions that each archive may keep. It is below `max_generations` only while
+/// the site is full, and then the archives with the most versions lose first.
+fn compute_version_limit(histories: &[RemainingHistory], config: &PublishingConfig) -> usize {
+    let max_count = usize::try_from(config.max_generations.max(1)).unwrap_or(usize::MAX);
+    let mut counts = Vec::from_iter(histories.iter().map(|own| own.lifetimes.len()));
+    counts.sort_unstable();
+    let mut remaining_count = max_count.saturating_mul(FULL_ARCHIVE_COUNT);
+    for (index, count) in counts.iter().enumerate() {
+        let share = remaining_count / (counts.len() - index);
+        if *count > share {
+            let min_count = config
+                .retained_generations
+                .saturating_add(MIN_THINNED_COUNT);
+            return share.max(min_count).min(max_count);
+        }
+        remaining_count -= count;
+    }
+    max_count
 }
 
 /// A generation and the time of its commit.
@@ -143,24 +124,15 @@ pub(super) fn plan_retention(
             time: state.get_commit_time(generation)?,
         })
     }));
-    let current = site_commits.last().map(|commit| commit.generation);
     let (mut histories, mut next_deadline) = (Vec::new(), None);
     for (archive, versions) in state.iter_histories() {
         let listed = versions.iter().filter(|version| version.is_listed());
-        let own_commits = Vec::from_iter(listed.clone().map(|version| Commit {
+        let own_commits = Vec::from_iter(listed.map(|version| Commit {
             generation: version.generation,
             time: version.committed_at,
         }));
-        let charged = listed.filter(|version| {
-            version.role == VersionRole::Charged && Some(version.generation) != current
-        });
-        let mut history = RemainingHistory {
-            archive,
-            charged: charged.map(|version| version.generation).collect(),
-            listed: own_commits.iter().map(|commit| commit.generation).collect(),
-            last_expired: None,
-        };
         let has_ended = !versions.last().is_some_and(Version::has_content);
+        let mut expired_generations = Vec::new();
         for version in
             (versions.iter()).filter(|version| version.is_listed() || version.has_content())
         {
@@ -173,23 +145,37 @@ pub(super) fn plan_retention(
                 break;
             };
             let deadline = next.time + config.minimum_retention;
-            // Generations that are charged to other archives must be bounded too.
-            let exceeds_limit = own_successors.len() as u64 >= config.max_generations.max(1);
-            if exceeds_limit || (deadline <= now && successors.len() >= config.retained_generations)
-            {
-                history.expire_through(version.generation);
-            } else if deadline > now {
+            if deadline > now {
                 next_deadline = next_deadline.into_iter().chain([deadline]).min();
                 break;
             }
+            if successors.len() >= config.retained_generations {
+                expired_generations.push(version.generation);
+            }
         }
-        histories.push(history);
+        let lifetimes = (versions.iter().enumerate())
+            .filter(|(_, version)| {
+                version.is_listed() && Some(&version.generation) > expired_generations.last()
+            })
+            .map(|(index, version)| Lifetime {
+                generation: version.generation,
+                start: convert_to_milliseconds(version.committed_at),
+                end: convert_to_milliseconds(
+                    (versions.get(index + 1)).map_or(now, |next| next.committed_at),
+                ),
+            });
+        histories.push(RemainingHistory {
+            archive,
+            lifetimes: lifetimes.collect(),
+            expired_generations,
+        });
     }
-    apply_generation_limit(&mut histories, config);
-    let expiries = histories.into_iter().filter_map(|history| {
-        Some(HistoryExpiry {
+    let limit = compute_version_limit(&histories, config);
+    let expiries = histories.into_iter().filter_map(|mut history| {
+        history.thin(limit, config, now);
+        (!history.expired_generations.is_empty()).then(|| HistoryExpiry {
             archive: history.archive.clone(),
-            last_generation: history.last_expired?,
+            generations: history.expired_generations,
         })
     });
     RetentionPlan {
@@ -200,11 +186,18 @@ pub(super) fn plan_retention(
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::time::{Duration, Instant};
+    use std::{
+        collections::BTreeMap,
+        time::{Duration, Instant},
+    };
 
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
     use splitkey_catalog::{
         Command,
-        state::{Change, Content, FormatVersion, Provenance, PublicationId, Stopwatch},
+        state::{
+            CatalogPath, Change, Content, FormatVersion, Provenance, PublicationId, ReadDepth,
+            Stopwatch,
+        },
     };
     use splitkey_store::BlobRef;
 
@@ -213,6 +206,11 @@ pub(super) mod tests {
     /// Commits at `PREFIX` or at `PREFIX,OTHER,...`, and writes a file in each of those directories.
     /// `-PATH` removes that path. Generation N is committed N minutes after the first.
     pub fn publish_generation(state: &mut CatalogState, command: &str, description: &str) {
+        publish_after(state, command, description, Duration::from_mins(1));
+    }
+
+    /// Like [`publish_generation`], `delay` after the previous commit. Format 6 always has a minute.
+    fn publish_after(state: &mut CatalogState, command: &str, description: &str, delay: Duration) {
         let paths = Vec::from_iter(
             (command.trim_start_matches('-').split(','))
                 .map(|path| CatalogPath::parse(path).unwrap()),
@@ -225,7 +223,7 @@ pub(super) mod tests {
         });
         let (mut stopwatch, start) = (Stopwatch::default(), Instant::now());
         stopwatch.read_time(state, start);
-        let reading = stopwatch.read_time(state, start + Duration::from_mins(1));
+        let reading = stopwatch.read_time(state, start + delay);
         let time = 1_800_000_000 + 60 * base_generation;
         let id = PublicationId {
             base_generation,
@@ -339,22 +337,13 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn generation_limit_reduces_the_largest_archive() {
+    fn generation_limit_applies_to_each_archive_and_keeps_its_oldest_version() {
         for (commands, limits, expected) in [
-            ("a a b b b b b b", (9, 99, 6), "1 2 5 6 7 8"),
-            ("a a b b b", (2, 99, 4), "1 2 4 5"),
-            // Many prefixes below one directory get no larger share.
-            ("a a b/1 b/2 b/3 b/4 b/5 b/6", (9, 99, 6), "1 2 5 6 7 8"),
-            ("l/a l/a l/b l/b l/b l/b l/b l/b", (9, 99, 6), "1 2 5 6 7 8"),
-            (
-                "b/1 b/1 b/2 b/2 b/3 b/3 a a a a a",
-                (2, 99, 10),
-                "1 2 3 4 5 6 8 9 10 11",
-            ),
-            // Among equal archives, the oldest generation goes.
-            ("z y x a", (2, 99, 3), "2 3 4"),
-            // The root loses generation 2, which stays for the small archive that it has changed too.
-            ("a /,a / / / /", (2, 99, 4), "1 2/a 4 5 6"),
+            ("a a b b b b b b", (3, 99, 3), "1 2 6 7 8"),
+            ("a a b b b b b b", (2, 99, 3), "1 2 3 7 8"),
+            ("z y x a", (2, 99, 3), "1 2 3 4"),
+            // The root loses generation 3, which stays for the small archive that it has changed too.
+            ("a / /,a / / /", (2, 99, 3), "1 2 3/a 5 6"),
         ] {
             assert_eq!(
                 list_retained(FormatVersion::LATEST, commands, limits),
@@ -362,5 +351,138 @@ pub(super) mod tests {
                 "{commands}"
             );
         }
+    }
+
+    fn apply_plan(state: &mut CatalogState, config: &PublishingConfig) -> ElapsedTime {
+        let now = state.get_commit_time(state.generation()).unwrap();
+        let expiries = plan_retention(state, config, now).expiries;
+        state.apply(Command::ExpireHistory(expiries)).unwrap();
+        now
+    }
+
+    fn read_index(state: &CatalogState, generation: u64, archive: &str) -> Option<Content> {
+        let path = CatalogPath::parse(format!("{archive}/index")).unwrap();
+        let paths = std::slice::from_ref(&path);
+        let tree = state.get_tree_for_paths(generation, paths, ReadDepth::OwnArchive);
+        Some(tree.ok()?.get_entry(&path)?.content)
+    }
+
+    /// Archives of very different rates, some nested, and commands that change several.
+    #[test]
+    fn random_histories_cover_the_retention_within_their_limits() {
+        const ARCHIVES: [&str; 6] = ["a", "b", "b/n", "c/1", "c/2", "d"];
+        let mut thinned_count = 0;
+        for seed in 0..100 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let retained_generations = random.random_range(1..5);
+            let config = PublishingConfig {
+                retained_generations,
+                minimum_retention: Duration::from_secs(random.random_range(0..400)),
+                max_generations: retained_generations as u64 + random.random_range(1..20),
+                ..PublishingConfig::default()
+            };
+            let mut state = CatalogState::new();
+            let mut commits = BTreeMap::<&str, Vec<(u64, ElapsedTime)>>::new();
+            for step in 0..150 {
+                let rank = random.random_range(0..6).min(random.random_range(0..6));
+                let mut archives = vec![ARCHIVES[if step < 6 { step } else { rank }]];
+                if step >= 6 && rank != 5 && random.random_bool(0.2) {
+                    archives.push(ARCHIVES[5]);
+                }
+                let command = match &archives[..] {
+                    [archive] => archive.to_string(),
+                    _ => format!("/,{}", archives.join(",")),
+                };
+                let delay = Duration::from_millis(1 << random.random_range(0..15));
+                publish_after(&mut state, &command, "", delay);
+                let now = apply_plan(&mut state, &config);
+                for archive in archives {
+                    (commits.entry(archive).or_default()).push((state.generation(), now));
+                }
+                assert_eq!(plan_retention(&state, &config, now).expiries, []);
+                for summary in state.summarize_archives().iter().skip(1) {
+                    let archive = &summary.prefix.to_string()[1..];
+                    let (own, retained) = (&commits[archive], &summary.generations);
+                    assert!(retained.len() as u64 <= config.max_generations, "{seed}");
+                    let is_recent = |time: ElapsedTime| now < time + config.minimum_retention;
+                    // The generations from the one that was current `minimum_retention` ago.
+                    let old_count = own.partition_point(|(_, time)| !is_recent(*time));
+                    assert!(retained[0] <= own[old_count.max(1) - 1].0, "{seed}");
+                    let newest = own.iter().rev().take(retained_generations);
+                    assert!(
+                        newest.into_iter().all(|own| retained.contains(&own.0)),
+                        "{seed}"
+                    );
+                    let lost = (own.iter().map(|own| own.0))
+                        .rfind(|number| *number > retained[0] && !retained.contains(number));
+                    let next = retained
+                        .iter()
+                        .find(|number| lost.is_some_and(|lost| **number > lost));
+                    assert_eq!(summary.thinned_before.as_ref(), next, "{seed}");
+                    assert!(lost.is_none() || own.len() as u64 > config.max_generations);
+                    thinned_count += usize::from(lost.is_some());
+                    // A read at any number gives the right content, and succeeds if its version is listed.
+                    let number = random.random_range(own[0].0..=state.generation());
+                    let version = own.iter().rfind(|own| own.0 <= number).unwrap().0;
+                    let blob = BlobRef::from_content(&(version - 1).to_le_bytes());
+                    let expected = retained.contains(&version).then_some(Content::File(blob));
+                    assert_eq!(read_index(&state, number, archive), expected, "{seed}");
+                }
+            }
+        }
+        assert!(thinned_count > 5000, "{thinned_count}");
+    }
+
+    #[test]
+    fn thinned_history_keeps_the_whole_site_at_gaps_that_follow_the_age() {
+        let config = PublishingConfig {
+            max_generations: 100,
+            ..PublishingConfig::default()
+        };
+        let (mut state, mut now) = (CatalogState::new(), ElapsedTime::default());
+        let mut random = StdRng::seed_from_u64(1);
+        for step in 0..12_000 {
+            let archive = format!("archive-{}", random.random_range(0..5));
+            publish_after(&mut state, &archive, "", Duration::from_millis(50));
+            if step % 10 == 9 {
+                now = apply_plan(&mut state, &config);
+            }
+        }
+        let whole = (state.iter_generations().map(|summary| summary.generation))
+            .filter(|number| state.get_tree(*number).is_ok());
+        let ages =
+            whole.map(|number| now.get_duration_since(state.get_commit_time(number).unwrap()));
+        let ages = Vec::from_iter(ages);
+        assert!(ages[0] >= Duration::from_secs(599), "{ages:?}");
+        for pair in ages.windows(2) {
+            assert!(
+                pair[0] - pair[1] <= pair[0] / 4 + Duration::from_secs(1),
+                "{ages:?}"
+            );
+        }
+    }
+
+    /// L92 and B131.
+    #[test]
+    fn full_site_leaves_each_archive_its_newest_and_oldest_versions() {
+        let config = PublishingConfig {
+            retained_generations: 2,
+            max_generations: 20,
+            ..PublishingConfig::default()
+        };
+        let mut state = CatalogState::new();
+        let archives = Vec::from_iter((0..40).map(|index| format!("archive-{index}")));
+        for archive in archives.iter().chain([&"quiet".into()]) {
+            publish_generation(&mut state, archive, "");
+        }
+        for _ in 0..50 {
+            publish_generation(&mut state, &format!("/,{}", archives.join(",")), "");
+            apply_plan(&mut state, &config);
+        }
+        for summary in &state.summarize_archives()[1..41] {
+            let numbers = &summary.generations;
+            assert!(numbers.len() <= 18 && numbers[0] <= 40 && numbers.ends_with(&[90, 91]));
+        }
+        assert!(read_index(&state, 41, "quiet").is_some());
     }
 }

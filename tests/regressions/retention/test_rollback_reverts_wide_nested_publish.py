@@ -31,8 +31,8 @@ def test_rollback_reverts_wide_nested_publish():
         inner_generation = get_generation(cluster)
         cluster.publish_files({"Release": b"bad"}, "--prefix", "/debian")
         if is_expired:
-            for index in range(1, 10):
-                cluster.publish_files({"Release": b"fixed"}, "--prefix", f"/debian/security/{index}")
+            for index in range(10):
+                cluster.publish_files({"other": b"%d" % index}, "--prefix", "/debian/security/0")
             has_expired = lambda: all(
                 own["generation"] != inner_generation for own in get_history(cluster)["generations"]
             )

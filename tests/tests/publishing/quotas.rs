@@ -77,7 +77,7 @@ fn busy_archive_expires_only_its_own_generations_and_is_never_locked_out() -> Re
         };
     }
     wait_until("max_generations applies", || {
-        count_generations(&cluster) == 10
+        count_generations(&cluster) == 2 + 10 + 10
     })?;
     run_admin(&cluster, "rollback 1 --prefix fedora")?;
     assert_eq!(fetch_text(&cluster, "/fedora/index")?, "1");

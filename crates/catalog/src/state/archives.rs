@@ -15,9 +15,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CatalogPath, CatalogState, Generation, History, Rejection, Totals, Tree,
+    CatalogPath, CatalogState, Generation, History, Rejection, Totals, Tree, VersionRole,
     limits::{MAX_ARCHIVE_DEPTH, MAX_PREFIX_COUNT},
-    tree::Node,
+    tree::{Directory, Node},
     versions::VersionContent,
 };
 
@@ -39,6 +39,8 @@ pub struct ArchiveSummary {
     pub totals: Totals,
     /// Those that it retains, oldest first.
     pub generations: Vec<u64>,
+    /// Set if it has lost generations between those. It has all of its own from this one on.
+    pub thinned_before: Option<u64>,
 }
 
 /// By prefix. Cloning is O(1).
@@ -121,6 +123,53 @@ impl Archives {
         VersionContent::Retained(own)
     }
 
+    /// Returns at least the archives whose content differs between `old` and `new`. The cost follows the
+    /// directories that have changed and lead to archives.
+    pub fn list_changed(&self, old: &Tree, new: &Tree) -> BTreeSet<CatalogPath> {
+        let mut changed = BTreeSet::new();
+        self.collect_changed(&CatalogPath::ROOT, &old.0, &new.0, &mut changed);
+        changed
+    }
+
+    fn collect_changed(
+        &self,
+        path: &CatalogPath,
+        old: &Directory,
+        new: &Directory,
+        changed: &mut BTreeSet<CatalogPath>,
+    ) {
+        // An empty directory is content, but one that only leads to archives is not.
+        let is_empty = |directory: &Directory| directory.children.iter().next().is_none();
+        let mut is_owner_changed = is_empty(old) != is_empty(new);
+        for (name, old_node, new_node) in old.children.zip_unshared(&new.children) {
+            let nodes = [old_node, new_node];
+            let has_same_entry = old_node.map(Node::to_entry) == new_node.map(Node::to_entry);
+            let directories = nodes.map(|node| node.and_then(Node::as_directory));
+            let is_unchanged = match directories {
+                [Some(old), Some(new)] => has_same_entry && Arc::ptr_eq(old, new),
+                _ => has_same_entry,
+            };
+            let Some(child) = (!is_unchanged).then(|| path.join(name).ok()).flatten() else {
+                continue;
+            };
+            match directories {
+                [Some(old), Some(new)]
+                    if has_same_entry && self.iter_within(&child).next().is_some() =>
+                {
+                    self.collect_changed(&child, old, new, changed)
+                }
+                _ => {
+                    changed.extend(self.iter_within(&child).cloned());
+                    is_owner_changed |= !self.contains(&child)
+                        || (nodes.iter().flatten()).any(|node| node.as_directory().is_none());
+                }
+            }
+        }
+        if is_owner_changed {
+            changed.insert(self.find_owner(path.as_bytes()).clone());
+        }
+    }
+
     /// Returns whether `prefix` was added or removed.
     fn set_membership(&mut self, prefix: &CatalogPath, is_member: bool) -> bool {
         match (self.contains(prefix), is_member) {
@@ -197,7 +246,11 @@ impl CatalogState {
                 .last()
                 .and_then(|version| version.content.as_tree());
             let listed = versions.iter().filter(|version| version.is_listed());
+            let span = versions.iter().skip_while(|version| !version.is_listed());
+            let thinned_before = (span.filter(|own| own.role == VersionRole::Expired).last())
+                .and_then(|gap| listed.clone().find(|own| own.generation > gap.generation));
             ArchiveSummary {
+                thinned_before: thinned_before.map(|version| version.generation),
                 prefix: prefix.clone(),
                 last_publish: last_publish.cloned(),
                 totals: content.map(Tree::get_totals).unwrap_or_default(),

@@ -103,6 +103,7 @@ impl CatalogState {
     }
 
     /// Returns a tree that is that of `generation` at and below each of `paths`, as far as `depth` asks.
+    /// It needs only the versions of those paths' archives, so `generation` itself may have expired.
     pub fn get_tree_for_paths(
         &self,
         generation: u64,
@@ -117,7 +118,12 @@ impl CatalogState {
             self.get_history(),
             Rejection::GenerationNotRetained(generation),
         );
-        history.generations.get(&number).ok_or(expired.clone())?;
+        let is_known = history.generations.get(&number).is_some()
+            || ((history.first_exact_number..self.generation).contains(&number)
+                && !self.is_skipped_generation(number));
+        if !is_known {
+            return Err(expired);
+        }
         let prefix = CatalogPath::find_common_prefix(paths);
         let mut archives = Vec::from_iter(prefix.iter_ancestors());
         archives.reverse();
@@ -293,14 +299,12 @@ impl CatalogState {
 
     /// Expires every version that has ended by `oldest_retained`.
     pub(super) fn expire_generations_before(&mut self, oldest_retained: u64) {
-        let expiries = self.iter_histories().filter_map(|(archive, versions)| {
-            let oldest = versions
-                .iter()
-                .rfind(|version| version.generation <= oldest_retained)?;
-            Some(HistoryExpiry {
+        let expiries = self.iter_histories().map(|(archive, versions)| {
+            let ended = (versions.windows(2)).filter(|pair| pair[1].generation <= oldest_retained);
+            HistoryExpiry {
                 archive: archive.clone(),
-                last_generation: oldest.generation.saturating_sub(1),
-            })
+                generations: ended.map(|pair| pair[0].generation).collect(),
+            }
         });
         self.expire_history(&Vec::from_iter(expiries));
     }

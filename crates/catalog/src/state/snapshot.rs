@@ -124,6 +124,7 @@ impl<W: Write> BatchWriter<W> {
 
     /// Writes each archive's versions newest first.
     fn write_history(&mut self, state: &CatalogState) -> io::Result<()> {
+        self.write_value(&state.history.first_exact_number)?;
         self.write_items(
             state
                 .history
@@ -220,7 +221,10 @@ impl<R: Read> BatchReader<R> {
 
     /// `state` has its site and its archives.
     fn read_history(&mut self, state: &CatalogState) -> io::Result<History> {
-        let mut history = History::default();
+        let mut history = History {
+            first_exact_number: self.read_value()?,
+            ..History::default()
+        };
         while let Some(retained) = self.read_value::<Option<Arc<Generation>>>()? {
             history
                 .generations

@@ -3,6 +3,9 @@
 //! A *version* is an archive's content from one generation until that of its next version. The tree of
 //! an earlier generation is composed from each archive's version at that number, so an archive's
 //! history keeps no other archive's files. A generation is retained while a version lists it.
+//!
+//! A marker stands for each run of expired versions. So the versions are right for the numbers of expired
+//! generations too, and a command can read its base generation however busy other archives are.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,11 +52,12 @@ impl VersionContent {
 /// How a version relates to the generation that began it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VersionRole {
-    /// It lists the generation, which counts toward `max_generations` for this archive.
-    Charged,
-    /// It lists the generation, which counts for another archive.
-    Shared,
+    /// It retains the generation, and counts toward its archive's `max_generations`.
+    Listed,
+    /// Another archive's command has begun it, so it stays only while a retained generation needs it.
     Unlisted,
+    /// It was listed.
+    Expired,
 }
 
 #[derive(Clone)]
@@ -66,7 +70,7 @@ pub struct Version {
 
 impl Version {
     pub fn is_listed(&self) -> bool {
-        self.role != VersionRole::Unlisted
+        self.role == VersionRole::Listed
     }
 
     pub fn has_content(&self) -> bool {
@@ -74,11 +78,11 @@ impl Version {
     }
 }
 
-/// Expires the versions of `archive` up to `last_generation`. Its current content stays.
+/// Expires the versions of `archive` that `generations` have begun. Its current content stays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryExpiry {
     pub archive: HistoryKey,
-    pub last_generation: u64,
+    pub generations: Vec<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -86,6 +90,8 @@ pub(super) struct History {
     pub generations: SortedMap<u64, Arc<Generation>>,
     /// Oldest first, and never empty. An archive that has ended stays until its versions have expired.
     pub versions: BTreeMap<HistoryKey, Arc<Vec<Version>>>,
+    /// Below this number, `versions` are right only for the retained generations.
+    pub first_exact_number: u64,
 }
 
 impl History {
@@ -106,7 +112,7 @@ impl History {
         (self.versions.get(&Some(archive.clone()))).map_or(&[], |versions| versions)
     }
 
-    /// Returns the content of `archive` in `generation`, which must be retained.
+    /// Returns the content of `archive` in `generation`, which must be retained or at least `first_exact_number`.
     pub fn get_content(&self, archive: &CatalogPath, generation: u64) -> &VersionContent {
         let versions = self.get_versions(archive);
         let count = versions.partition_point(|version| version.generation <= generation);
@@ -117,7 +123,7 @@ impl History {
 
     /// Retains `generation`, and starts a version of each archive whose content differs from that in
     /// `contents`. Only those at or below `scope` list it, so that it uses up no other archive's history.
-    /// Returns those. `owner` is charged if it is among them or there is none.
+    /// Returns those. If there is none, `owner` lists it.
     pub fn append_generation(
         &mut self,
         generation: Generation,
@@ -153,30 +159,21 @@ impl History {
                 && !matches!(content, VersionContent::Expired)
                 && !content.is_equivalent(known);
             let role = if is_change {
-                VersionRole::Shared
+                VersionRole::Listed
             } else {
                 VersionRole::Unlisted
             };
             changed.extend(is_change.then(|| archive.clone()));
             started.insert(Some(archive), (role, content));
         }
-        let charged = match changed.first() {
-            Some(first)
-                if !changed
-                    .iter()
-                    .any(|archive| Some(archive) == owner.as_ref()) =>
-            {
-                Some(first.clone())
-            }
-            _ => owner,
-        };
-        let unchanged_content = (charged.as_ref()).map_or(VersionContent::Absent, |archive| {
-            self.get_content(archive, number).clone()
-        });
-        started
-            .entry(charged)
-            .or_insert((VersionRole::Charged, unchanged_content))
-            .0 = VersionRole::Charged;
+        if changed.is_empty() {
+            let unchanged_content = (owner.as_ref()).map_or(VersionContent::Absent, |archive| {
+                self.get_content(archive, number).clone()
+            });
+            (started.entry(owner))
+                .or_insert((VersionRole::Listed, unchanged_content))
+                .0 = VersionRole::Listed;
+        }
         for (archive, (role, content)) in started {
             Arc::make_mut(self.versions.entry(archive).or_default()).push(Version {
                 generation: number,
@@ -190,58 +187,94 @@ impl History {
 
     /// Applies `expiries`, and returns the generations that no version lists any more. `current` stays.
     pub fn expire_versions(&mut self, expiries: &[HistoryExpiry], current: u64) -> Vec<u64> {
+        let mut expired = BTreeSet::new();
         for expiry in expiries {
             let Some(versions) = self.versions.get_mut(&expiry.archive) else {
                 continue;
             };
+            let versions = Arc::make_mut(versions);
             let last_index = versions.len().saturating_sub(1);
-            let is_due = |version: &Version| {
-                version.generation <= expiry.last_generation && version.generation != current
-            };
-            for (index, version) in Arc::make_mut(versions).iter_mut().enumerate() {
-                if is_due(version) {
-                    version.role = VersionRole::Unlisted;
-                    if index < last_index && version.has_content() {
-                        version.content = VersionContent::Expired;
-                    }
+            for number in expiry
+                .generations
+                .iter()
+                .filter(|number| **number != current)
+            {
+                let Ok(index) = versions.binary_search_by_key(number, |own| own.generation) else {
+                    continue;
+                };
+                let version = &mut versions[index];
+                if version.is_listed() {
+                    version.role = VersionRole::Expired;
+                    expired.insert(*number);
+                }
+                if index < last_index && version.has_content() {
+                    version.content = VersionContent::Expired;
                 }
             }
         }
-        let listed = (self.versions.values().flat_map(|versions| versions.iter()))
-            .filter_map(|version| version.is_listed().then_some(version.generation));
-        let listed = BTreeSet::from_iter(listed.chain([current]));
-        let numbers = self.generations.iter().map(|(number, _)| *number);
-        let expired = Vec::from_iter(numbers.filter(|number| !listed.contains(number)));
+        for version in (self.versions.values().flat_map(|versions| versions.iter()))
+            .filter(|version| version.is_listed())
+        {
+            expired.remove(&version.generation);
+        }
         for number in &expired {
             self.generations.remove(number);
         }
+        let (generations, first_exact_number) = (&self.generations, &mut self.first_exact_number);
         self.versions.retain(|_, versions| {
-            discard_unused_versions(versions, &listed);
-            !versions.is_empty()
+            merge_unused_versions(versions, generations);
+            let is_needed = (0..versions.len()).any(|index| {
+                versions[index].is_listed()
+                    || (!matches!(versions[index].content, VersionContent::Absent)
+                        && is_in_retained_generation(versions, index, generations))
+            });
+            if let Some(last) = versions.last().filter(|_| !is_needed) {
+                *first_exact_number = last.generation.max(*first_exact_number);
+            }
+            is_needed
         });
-        expired
+        Vec::from_iter(expired)
     }
 }
 
-/// Discards the versions that make no difference to any of the `listed` generations, which include the current one.
-fn discard_unused_versions(versions: &mut Arc<Vec<Version>>, listed: &BTreeSet<u64>) {
-    let mut used: Vec<&Version> = Vec::new();
-    for (index, version) in versions.iter().enumerate() {
-        let end = versions
-            .get(index + 1)
-            .map_or(u64::MAX, |next| next.generation);
-        let previous = used
-            .last()
-            .map_or(&VersionContent::Absent, |previous| &previous.content);
-        let is_used = version.is_listed()
-            || ((version.has_content() || !version.content.is_equivalent(previous))
-                && listed
-                    .range(version.generation..)
-                    .next()
-                    .is_some_and(|number| *number < end));
-        used.extend(is_used.then_some(version));
+/// Tells whether one of `generations`, which include the current one, has the version at `index`.
+fn is_in_retained_generation(
+    versions: &[Version],
+    index: usize,
+    generations: &SortedMap<u64, Arc<Generation>>,
+) -> bool {
+    let (start, next) = (versions[index].generation, versions.get(index + 1));
+    generations.get(&start).is_some()
+        || next.is_none_or(|next| {
+            (generations.iter_after(&start).next()).is_some_and(|(own, _)| *own < next.generation)
+        })
+}
+
+/// Replaces each run of versions that none of `generations` has with one marker.
+fn merge_unused_versions(
+    versions: &mut Arc<Vec<Version>>,
+    generations: &SortedMap<u64, Arc<Generation>>,
+) {
+    let is_marker = |version: &Version| {
+        !version.is_listed() && matches!(version.content, VersionContent::Expired)
+    };
+    let unused_indexes = Vec::from_iter((0..versions.len()).filter(|index| {
+        !versions[*index].is_listed()
+            && !is_marker(&versions[*index])
+            && !is_in_retained_generation(versions, *index, generations)
+    }));
+    if unused_indexes.is_empty() && !versions.windows(2).any(|pair| pair.iter().all(is_marker)) {
+        return;
     }
-    if used.len() < versions.len() {
-        *versions = Arc::new(used.into_iter().cloned().collect());
+    let versions = Arc::make_mut(versions);
+    for index in unused_indexes {
+        versions[index].content = VersionContent::Expired;
     }
+    versions.dedup_by(|later, earlier| {
+        let is_repeated = is_marker(later) && is_marker(earlier);
+        if is_repeated && later.role == VersionRole::Expired {
+            earlier.role = later.role;
+        }
+        is_repeated
+    });
 }

@@ -1,10 +1,10 @@
 //! `splitkey history`
 
-use std::io::Write;
+use std::{collections::BTreeMap, io::Write};
 
 use bytesize::ByteSize;
 use splitkey_admin_api::publishing::{
-    GetGeneration, GetHistory, GetHolds, GetProvenances, GetRetainedPrefixes,
+    GetArchiveSummaries, GetGeneration, GetHistory, GetHolds, GetProvenances, GetRetainedPrefixes,
 };
 use splitkey_catalog::state::sanitize_description;
 use splitkey_publisher::format_unix_time;
@@ -31,6 +31,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         })
         .await?;
     let retained_prefixes = session.call(GetRetainedPrefixes {}).await?;
+    let archives = match session.call(GetArchiveSummaries {}).await {
+        // An origin of release 0.4.0 has no such route.
+        Err(error) if error.is_unknown_route() => Vec::new(),
+        result => result?,
+    };
+    let thinned_before = BTreeMap::from_iter(
+        (archives.iter()).filter_map(|own| Some((own.prefix.to_string(), own.thinned_before?))),
+    );
     let holds = session.call(GetHolds {}).await?;
     let holds = Vec::from_iter(holds.iter().map(ToString::to_string));
     let newest_generation = generations.last().map(|summary| summary.generation);
@@ -53,7 +61,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             object["retained_prefix"] = retained_prefix.unwrap_or_default().to_string().into();
             object
         }));
-        let history = serde_json::json!({"generations": generations, "immutable_prefixes": immutable_prefixes, "holds": holds});
+        let history = serde_json::json!({"generations": generations, "immutable_prefixes": immutable_prefixes, "holds": holds, "thinned_before": thinned_before});
         return Ok(writeln!(output, "{history:#}")?);
     }
     writeln!(
@@ -75,7 +83,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             sanitize_description(&summary.description),
         )?;
     }
+    let thinned = thinned_before.iter();
+    let thinned = thinned.map(|(prefix, number)| format!("{prefix} (before {number})"));
     for (title, prefixes) in [
+        ("Thinned by age, past max_generations", thinned.collect()),
         ("Immutable prefixes", immutable_prefixes),
         ("Held prefixes", holds),
     ] {

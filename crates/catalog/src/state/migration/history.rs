@@ -72,13 +72,27 @@ impl FrozenState {
             .into_iter()
             .map(|prefix| (prefix, None));
         let (archives, mut history) = (Archives(Arc::new(prefixes.collect())), History::default());
+        // The earlier formats keep nothing of the generations in the gaps.
+        history.first_exact_number = self.generation;
+        let mut previous = None;
         for (number, generation) in self.generations.iter() {
-            let contents = archives.0.keys().map(|archive| {
-                let content = match self.is_retained_at(*number, archive) {
-                    true => archives.extract_content(&generation.tree, archive),
+            let candidates = match previous.replace((*number, &generation.tree)) {
+                None => archives.0.keys().cloned().collect(),
+                Some((previous_number, previous_tree)) => {
+                    let mut candidates = archives.list_changed(previous_tree, &generation.tree);
+                    let [old, new] = [previous_number, *number]
+                        .map(|number| BTreeSet::from_iter(self.iter_retained_prefixes(number)));
+                    let prefixes = old.symmetric_difference(&new);
+                    candidates.extend(prefixes.flat_map(|own| archives.iter_within(own)).cloned());
+                    candidates
+                }
+            };
+            let contents = candidates.into_iter().map(|archive| {
+                let content = match self.is_retained_at(*number, &archive) {
+                    true => archives.extract_content(&generation.tree, &archive),
                     false => VersionContent::Expired,
                 };
-                (archive.clone(), content)
+                (archive, content)
             });
             let prefix = match &generation.provenance {
                 Some(provenance) => provenance.prefix.as_ref(),

@@ -41,6 +41,10 @@ impl CatalogState {
         }
     }
 
+    pub(in crate::state) fn is_skipped_generation(&self, number: u64) -> bool {
+        (self.records.skipped_generations.iter()).any(|skipped| skipped.contains(&number))
+    }
+
     /// Counts the skipped numbers between the generations `first` and `last`. A range that contains
     /// `first` is left out, because `first` then belongs to a lost history.
     pub fn count_skipped_generations(&self, first: u64, last: u64) -> u64 {

@@ -79,18 +79,20 @@ fn confirmation_conflicts_only_with_changes_of_the_paths_that_it_marks() {
     }
 }
 
-/// Checks each read that succeeds against the tree that the generation had, and that its blobs are
+/// Checks each read that succeeds against the tree that the number had, and that its blobs are
 /// retained. Returns the number of generations of which only a part is readable.
 fn check_generations(state: &CatalogState, trees: &HashMap<u64, Tree>, seed: u64) -> usize {
     let mut retained = HashSet::<BlobRef>::from_iter(state.get_takedowns().iter().copied());
     state.visit_retained_blobs(&CatalogState::default(), |blob| retained.extend([blob]));
     let partial = state.list_partial_generations();
-    for &GenerationSummary { generation, .. } in state.iter_generations() {
-        let expected = list_entries(&trees[&generation]);
+    let listed = HashSet::<u64>::from_iter(state.iter_generations().map(|own| own.generation));
+    for (&generation, expected) in trees {
+        let expected = list_entries(expected);
         match state.get_tree(generation) {
             Ok(tree) => assert_eq!(list_entries(&tree), expected, "seed {seed}, {generation}"),
             Err(_) => assert!(
                 partial.contains_key(&generation)
+                    || !listed.contains(&generation)
                     || state
                         .get_provenance(generation)
                         .is_some_and(|own| own.prefix.is_none()),
@@ -132,9 +134,11 @@ fn random_histories_compose_the_trees_that_were_committed() {
                 Some(archive) if random.random_bool(0.03) => {
                     let last_generation =
                         state.generation().saturating_sub(random.random_range(0..6));
+                    let first_generation =
+                        last_generation.saturating_sub(random.random_range(0..12));
                     state.create_expiry_command(vec![HistoryExpiry {
                         archive: archive.clone(),
-                        last_generation,
+                        generations: Vec::from_iter(first_generation..=last_generation),
                     }])
                 }
                 _ => Some(generate_command(&mut random, &state, FormatVersion::LATEST)),
@@ -152,4 +156,48 @@ fn random_histories_compose_the_trees_that_were_committed() {
         }
     }
     assert!(partial_count > 500, "{partial_count}");
+}
+
+#[test]
+fn archive_prefix_has_a_limited_depth() {
+    let mut state = CatalogState::new();
+    let [allowed, refused] = [16, 17].map(|depth| vec!["d"; depth].join("/"));
+    state.publish_below(&refused, &format!("{refused}/x=1"));
+    assert_eq!(describe_archives(&state), "/[1]");
+    let outcome = commit_change(&mut state, Change::SetArchive(parse_path(&refused), true));
+    assert!(matches!(outcome, Err(Rejection::Refused(cause)) if cause.contains("16 components")));
+    commit_change(&mut state, Change::SetArchive(parse_path(&allowed), true)).unwrap();
+    assert_eq!(
+        *state.find_archive(refused.as_bytes()),
+        parse_path(&allowed)
+    );
+}
+
+/// The view's durations end by wall clocks, so an earlier time would shorten `minimum_retention`.
+#[test]
+fn view_of_the_sixth_format_keeps_commit_times_that_a_slow_publisher_precedes() {
+    let mut state = create_state_in(FormatVersion::SIXTH);
+    let changes = [Change::Put(parse_path("a"), Content::Directory.into())];
+    let id = state
+        .stage_scoped(Some(""), changes.into(), NOW - 5000)
+        .unwrap();
+    let generation = state.apply(state.build_commit(id)).unwrap();
+    assert_eq!(state.get_latest_date(), NOW - 5000);
+    let expected = ElapsedTime::from_seconds(NOW);
+    assert_eq!(state.get_commit_time(generation), Some(expected));
+}
+
+/// B130: the view converts its history after each commit, and examines only these archives.
+#[test]
+fn commit_in_one_of_many_archives_lists_only_that_one_as_changed() {
+    let mut state = CatalogState::new();
+    for index in 0..100 {
+        state.publish_below(&format!("p/{index}"), &format!("p/{index}/x=1"));
+    }
+    for (archive, changes) in [("p/7", "p/7/x=2"), ("p/new", "p/new/x=1"), ("", "p/x=1")] {
+        let old = state.get_current_tree().clone();
+        state.publish_below(archive, changes);
+        let changed = state.archives.list_changed(&old, state.get_current_tree());
+        assert_eq!(Vec::from_iter(changed), [parse_path(archive)]);
+    }
 }

@@ -169,7 +169,7 @@ impl CatalogState {
 fn create_expiry(archive: &str, last_generation: u64) -> Command {
     Command::ExpireHistory(vec![HistoryExpiry {
         archive: Some(parse_path(archive)),
-        last_generation,
+        generations: (0..=last_generation).collect(),
     }])
 }
 
