@@ -4,9 +4,7 @@ use std::num::NonZeroU64;
 use std::process::Command;
 
 use anyhow::Result;
-use splitkey_harness::{
-    Cluster, ClusterOptions, Content, Mode, RunCommand, find_binary, wait_until,
-};
+use splitkey_harness::{Cluster, ClusterOptions, Content, RunCommand, find_binary, wait_until};
 use splitkey_load::generator::sessions::{Arrivals, Plan, SessionLoad, Site, Traffic};
 use splitkey_load::history::read_history;
 use splitkey_load::report::Report;
@@ -126,19 +124,20 @@ fn paced_downloads_resume_at_another_edge() -> Result<()> {
 fn a_pipelined_session_continues_without_an_error_after_connection_close() -> Result<()> {
     let options = ClusterOptions::new(1, 1).with_origin_setting("tagging.min_takeover_size=2MB");
     let cluster = Cluster::start_with(options)?;
-    let mut site = Site::new(Traffic::Packages, 0.01);
+    let mut site = Site::new(Traffic::Packages, 0.01, 1);
+    let image = Site::new(Traffic::Images, 0.01, 1).images.remove(0);
+    site.packages = vec![site.packages[0].clone(), image.clone()];
+    let tree = cluster.create_directory()?;
+    site.write_pool(&tree)?;
     // Each session has one request more than its pipeline holds.
     site.packages = vec![site.packages[0].clone(); 16 * 11];
-    site.packages[16 * 9..16 * 10].fill(site.images[0].clone());
-    site.images.clear();
-    let tree = cluster.create_directory()?;
-    Site::new(Traffic::Packages, 0.01).write_pool(&tree, 1)?;
+    site.packages[16 * 9..16 * 10].fill(image);
     cluster.publish_directory(&tree)?;
     let load = SessionLoad {
         target: &cluster.get_target(),
         plan: &Plan::cover_site(&site),
         arrivals: Arrivals::OpenLoop,
-        mode: Mode::Sha256,
+        pool_version: site.pool_version,
         threads: NonZeroU64::MIN,
         confirmed_version: &0.into(),
     };
@@ -152,8 +151,8 @@ fn a_pipelined_session_continues_without_an_error_after_connection_close() -> Re
 
 #[test]
 fn deployed_benchmark_checks_sessions_beside_publishes_and_reports_every_phase() -> Result<()> {
-    let arguments = "bench-deployed packages --servers splitkey --edges 2 --rounds 2 --scale 0.01 \
-        --threads 1 --capacity 200 --phases cold-50,warm-50,hits --duration 500ms --unpinned \
+    let arguments = "bench-deployed images --servers splitkey --edges 2 --rounds 2 --scale 0.01 \
+        --threads 1 --workers 2 --phases cold-1000,warm-light,saturated --duration 500ms \
         --publish-interval 200ms";
     let output = Command::new(find_binary("splitkey-load")?)
         .args(arguments.split_whitespace())

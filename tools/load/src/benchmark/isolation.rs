@@ -15,7 +15,7 @@ use splitkey_harness::dev_cluster::Process;
 /// Gives each server process one CPU, and the client the rest.
 pub struct CpuAllocation {
     server_cpus: Vec<usize>,
-    pub client_cpus: Vec<usize>,
+    client_cpus: Vec<usize>,
     is_enforced: bool,
 }
 

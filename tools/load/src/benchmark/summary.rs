@@ -12,7 +12,7 @@ pub struct Series {
 }
 
 impl Series {
-    fn get_values(&self, name: &str) -> Vec<f64> {
+    pub fn get_values(&self, name: &str) -> Vec<f64> {
         self.runs
             .iter()
             .flatten()
@@ -21,7 +21,7 @@ impl Series {
             .collect()
     }
 
-    fn get_figure_names(&self) -> impl Iterator<Item = &str> {
+    pub fn get_figure_names(&self) -> impl Iterator<Item = &str> {
         self.runs
             .iter()
             .take(1)
@@ -48,7 +48,7 @@ fn format_number(value: f64) -> String {
     format!("{value:.*}", decimals as usize)
 }
 
-fn format_median_and_range(mut values: Vec<f64>) -> String {
+pub fn format_median_and_range(mut values: Vec<f64>) -> String {
     values.sort_by(f64::total_cmp);
     let count = values.len();
     let median = values[(count - 1) / 2].midpoint(values[count / 2]);
@@ -65,46 +65,6 @@ pub fn format_run(figures: &Figures) -> String {
     });
     Vec::from_iter(figures.map(|(name, value)| format!("{name} {}", format_number(*value))))
         .join(", ")
-}
-
-/// Formats one line for each splitkey series, with its ratios to the series `nginx` and `nginx-cache`.
-pub fn format_comparison(workload_name: &str, all_series: &[Series]) -> String {
-    /// The label, the figure, and the series and figure that divide it.
-    type Column = (&'static str, &'static str, Option<[&'static str; 2]>);
-    const NGINX: Option<[&str; 2]> = Some(["nginx", "nginx GB/CPU-s"]);
-    const CACHES: Option<[&str; 2]> = Some(["nginx-cache", "edge GB/CPU-s"]);
-    const CACHES_P99: Option<[&str; 2]> = Some(["nginx-cache", "session p99 ms"]);
-    const COLUMNS: [Column; 9] = [
-        ("origin/nginx", "origin GB/CPU-s", NGINX),
-        ("% of kernel", "  origin reaches %", None),
-        ("edge/caches", "edge GB/CPU-s", CACHES),
-        ("edge/nginx", "edge GB/CPU-s", NGINX),
-        ("p99/caches", "session p99 ms", CACHES_P99),
-        ("fill", "fill/distinct bytes", None),
-        ("reads", "disk reads/request", None),
-        ("seconds", "seconds", None),
-        ("origin CPU-s", "origin CPU seconds", None),
-    ];
-    let mut lines = String::new();
-    for series in all_series {
-        if !(series.get_figure_names()).any(|name| name.starts_with("origin")) {
-            continue;
-        }
-        let cells = COLUMNS.iter().filter_map(|(label, figure, divisor)| {
-            let mut values = series.get_values(figure);
-            if let Some([peer_name, peer_figure]) = divisor {
-                let peer = all_series.iter().find(|peer| peer.name == *peer_name)?;
-                for (value, peer_value) in values.iter_mut().zip(peer.get_values(peer_figure)) {
-                    *value /= peer_value;
-                }
-            }
-            (values.iter().any(|value| *value >= 0.01))
-                .then(|| format!("{label} {}", format_median_and_range(values)))
-        });
-        let cells = Vec::from_iter(cells).join(", ");
-        lines += &format!("{workload_name}, {}: {cells}\n", series.name);
-    }
-    lines
 }
 
 /// Prints each server's nonzero figures, the machine, and each server's ratios to the servers before

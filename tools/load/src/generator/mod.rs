@@ -8,7 +8,7 @@ mod options;
 mod processes;
 mod recorder;
 pub mod sessions;
-mod traffic;
+pub(crate) mod traffic;
 mod worker;
 
 use std::sync::Arc;

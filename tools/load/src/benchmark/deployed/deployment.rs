@@ -21,7 +21,7 @@ use crate::generator::sessions::Site;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum ServerKind {
-    /// nginx serves the files itself, with one worker for each origin
+    /// nginx serves the files itself, with --workers workers
     Nginx,
     /// In front of that nginx, one caching nginx takes the place of each edge
     NginxCache,
@@ -38,6 +38,7 @@ enum Servers {
 }
 
 pub struct Deployment {
+    pub name: String,
     /// Processes whose CPU time is summed, by the name of their role.
     pub roles: Vec<(&'static str, Vec<Arc<Process>>)>,
     /// The version of the last confirmed publish. It stays 0 for nginx, which promises no freshness.
@@ -67,11 +68,11 @@ fn start_nginx(
         let group = ProcessGroup::create(&options.directory)?;
         Nginx::start(&options.nginx, &settings, content, group)
     };
-    let worker_count = options.cluster.origins;
+    let worker_count = options.workers.get();
     let mut servers = vec![start_server(worker_count, NginxContent::Tree(tree))?];
     for _ in 0..cache_count {
         let content = NginxContent::CacheOf(servers[0].target.addresses[0]);
-        servers.push(start_server(1, content)?);
+        servers.push(start_server(worker_count, content)?);
     }
     Ok(servers)
 }
@@ -88,12 +89,14 @@ impl Deployment {
     /// Publishes `tree`, which holds the site's pool, and leaves the servers stopped.
     pub fn create(
         options: &DeployedBenchmarkOptions,
+        name: &str,
         kind: ServerKind,
         binary: &Path,
         site: &Site,
         tree: &Path,
     ) -> Result<Self> {
         let mut deployment = Self {
+            name: name.into(),
             roles: Vec::new(),
             confirmed_version: AtomicU32::new(0),
             publish_figures: Figures::new(),
@@ -109,8 +112,9 @@ impl Deployment {
             site.write_update(update_directory, 1)?;
             let group = ProcessGroup::create(&options.directory)?;
             let mut settings = options.cluster.clone();
-            settings.origin_set.insert(0, "workers=1".into());
-            settings.edge_set.insert(0, "relay.workers=1".into());
+            let workers = format!("workers={}", options.workers);
+            settings.edge_set.insert(0, format!("relay.{workers}"));
+            settings.origin_set.insert(0, workers);
             let cluster = DevCluster::start(binary, &settings, update_directory, group)?;
             deployment.roles = list_roles(&cluster);
             let start_time = Instant::now();
@@ -121,7 +125,7 @@ impl Deployment {
             let cpu_seconds = sum_cpu_seconds(&deployment.roles[0].1)?;
             deployment.publish_figures = vec![
                 ("seconds".into(), seconds),
-                ("origin CPU seconds".into(), cpu_seconds),
+                ("origin CPU-s".into(), cpu_seconds),
             ];
             deployment.servers = Servers::Splitkey(cluster);
             deployment.stop()?;
@@ -250,12 +254,14 @@ impl Deployment {
         Ok(())
     }
 
-    /// Returns `None` for nginx.
-    pub fn read_metrics(&self) -> Result<Option<Metrics>> {
-        match &self.servers {
-            Servers::Nginx(_) => Ok(None),
-            Servers::Splitkey(cluster) => cluster.read_metrics().map(Some),
-        }
+    /// Returns the metrics of each node, or `None` for nginx.
+    pub fn read_metrics(&self) -> Result<Option<Vec<Metrics>>> {
+        let Servers::Splitkey(cluster) = &self.servers else {
+            return Ok(None);
+        };
+        let nodes = cluster.origins.iter().chain(&cluster.edges);
+        let metrics = nodes.map(|node| Metrics::fetch([node.metrics_address]));
+        metrics.collect::<Result<_>>().map(Some)
     }
 
     pub fn read_logs(&self) -> String {

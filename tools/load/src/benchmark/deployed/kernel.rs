@@ -1,4 +1,4 @@
-//! Measures the HMAC kernel beside a load, because its rate depends on the machine's other work.
+//! Measures the HMAC kernel, which is the roofline of unshared tagging on this machine.
 
 use std::time::Duration;
 

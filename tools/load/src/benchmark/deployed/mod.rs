@@ -1,12 +1,15 @@
-//! The benchmark of the deployed shape: client sessions on several origins and edges with default
-//! settings, beside nginx alone and nginx behind nginx caches.
+//! The benchmark of daily traffic: client sessions in an open loop on several origins and edges with
+//! default settings, beside nginx alone and nginx behind nginx caches.
 
 mod deployment;
+mod figures;
 mod kernel;
 mod phase;
+mod tables;
+mod threads;
 
 use std::fs::File;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -14,27 +17,29 @@ use super::isolation::{CpuAllocation, delete_files, drop_kernel_caches, prefault
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use deployment::{Deployment, ServerKind};
+use figures::compute_marginal_figures;
 use humantime::parse_duration;
 use phase::{Phase, PhaseRunner, estimate_cached_size};
-use splitkey_harness::{
-    dev_cluster::{ClusterOptions, ProcessGroup, find_binary},
-    tls::Mode,
-};
+use splitkey_crypto::MacAlgorithm;
+use splitkey_harness::dev_cluster::{ClusterOptions, ProcessGroup, find_binary};
+use tables::{format_comparison, format_table};
 
-use super::summary::{Series, format_comparison, format_run, print_summary};
+use super::machine::describe_machine;
+use super::measurement::Figures;
+use super::summary::{Series, format_run};
 use crate::generator::raise_descriptor_limit;
-use crate::generator::sessions::{Site, Traffic};
+use crate::generator::sessions::{MacOffer, Site, Traffic};
 
 #[derive(clap::Args)]
 #[command(
     mut_arg("origins", |argument| argument.default_value("3")),
-    mut_arg("edges", |argument| argument.default_value("6")),
+    mut_arg("edges", |argument| argument.default_value("4")),
     mut_arg("regions", |argument| argument.default_value("2"))
 )]
 pub struct DeployedBenchmarkOptions {
     #[arg(
         value_delimiter = ',',
-        default_value = "packages,small-files,long-tail"
+        default_value = "packages,images,small-files,long-tail"
     )]
     traffic: Vec<Traffic>,
     /// Binary to measure; repeat it to compare builds [default: the one beside this program]
@@ -44,54 +49,58 @@ pub struct DeployedBenchmarkOptions {
     #[arg(long, default_value = "/opt/nginx/sbin/nginx")]
     nginx: PathBuf,
     /// Servers to measure. Each round starts them anew, in a rotated order
+    #[arg(long, value_delimiter = ',', default_value = "nginx,splitkey")]
+    servers: Vec<ServerKind>,
+    /// Phases of each run, in order: cold-RATE, warm-RATE, saturated or idle. RATE is light, medium,
+    /// heavy or a number of requests per second
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "nginx,nginx-cache,splitkey"
+        default_value = "cold-medium,warm-light,warm-heavy"
     )]
-    servers: Vec<ServerKind>,
-    /// Phases of each run, in order: cold-PERCENT, warm-PERCENT, saturated or hits. PERCENT is of
-    /// --capacity [default: depends on the traffic]
-    #[arg(long, value_delimiter = ',')]
     phases: Vec<Phase>,
-    /// Do not give each origin, edge and nginx worker a CPU of its own
+    /// Workers of each origin, edge and nginx
+    #[arg(long, default_value = "4")]
+    workers: NonZeroUsize,
+    /// Give each origin, edge and nginx worker one CPU of its own, and the client the others
     #[arg(long)]
-    unpinned: bool,
-    /// Nothing else runs on this machine: prefault more memory, and drop the kernel's caches at the
+    pinned: bool,
+    /// Nothing else runs on this machine: prefault memory, and drop the kernel's caches at the
     /// start and before each cold phase of large-corpus. Needs root
     #[arg(long)]
     dedicated: bool,
-    /// Sessions per second that are 100% [default: what nginx alone serves in a closed loop]
-    #[arg(long)]
-    capacity: Option<f64>,
     /// Runs of each server
     #[arg(long, default_value = "3")]
     rounds: NonZeroU64,
-    /// Length of a warm or saturated phase, and of the warm-up before the first
-    #[arg(long, default_value = "4s", value_parser = parse_duration)]
+    /// Length of a warm or saturated phase
+    #[arg(long, default_value = "6s", value_parser = parse_duration)]
     duration: Duration,
     /// Time between publishes, each of which replaces 16 indexes and 20 packages
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     publish_interval: Duration,
-    /// What clients offer beside TLS 1.3, which nginx selects
-    #[arg(long, default_value = "sha256")]
-    mode: Mode,
-    /// Client threads [default: one for each CPU that no server has]
+    /// The MACs that every client offers beside TLS 1.3, which nginx selects [default: 40% of the
+    /// clients offer sha1, 10% sha256 and 50% both]
     #[arg(long)]
-    threads: Option<NonZeroU64>,
+    macs: Option<MacOffer>,
+    /// Client threads
+    #[arg(long, default_value = "8")]
+    threads: NonZeroU64,
     /// Multiplies the number of packages and the size of images
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
-    /// Seed of the first round's sessions and of its order of servers
+    /// Seed of the corpus, and of the first round's sessions and order of servers
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Parent of the temporary directories of the corpus and the nodes
     #[arg(long, default_value = "/var/tmp")]
     directory: PathBuf,
     /// Shell command that runs during each phase of splitkey and gets SIGINT at its end, with TRAFFIC,
-    /// PHASE, ORIGIN_PIDS and EDGE_PIDS set: 'exec perf record -p $ORIGIN_PIDS -o $PHASE.data'
+    /// PHASE, SERVER, ORIGIN_PIDS and EDGE_PIDS set: 'exec perf record -p $ORIGIN_PIDS -o $PHASE.data'
     #[arg(long)]
     profiler: Option<String>,
+    /// Run --profiler for nginx too, with NGINX_PIDS set
+    #[arg(long)]
+    profile_peers: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -105,9 +114,12 @@ impl DeployedBenchmarkOptions {
             match (kind, &self.splitkey[..]) {
                 (ServerKind::Splitkey, []) => servers.push((name, kind, find_binary("splitkey")?)),
                 (ServerKind::Splitkey, [binary]) => servers.push((name, kind, binary.clone())),
-                (ServerKind::Splitkey, binaries) => servers.extend(
-                    (binaries.iter()).map(|path| (path.display().to_string(), kind, path.clone())),
-                ),
+                (ServerKind::Splitkey, binaries) => {
+                    servers.extend(binaries.iter().zip(1..).map(|(path, number)| {
+                        let name = path.file_name().unwrap_or_default().display();
+                        (format!("{number}-{name}"), kind, path.clone())
+                    }))
+                }
                 _ => servers.push((name, kind, self.nginx.clone())),
             }
         }
@@ -119,26 +131,19 @@ fn get_value_name(value: &impl ValueEnum) -> String {
     (value.to_possible_value()).map_or_else(String::new, |value| value.get_name().into())
 }
 
-/// A cold phase's load is one that nginx caches sustain outside the bursts.
-fn list_default_phases(traffic: Traffic) -> Vec<Phase> {
-    use Phase::{Cold, Hits, Saturated, Warm};
-    match traffic {
-        Traffic::Packages => vec![Cold { load_percent: 30 }, Saturated, Hits],
-        Traffic::SmallFiles => vec![Warm { load_percent: 80 }],
-        Traffic::LongTail => vec![Cold { load_percent: 20 }, Warm { load_percent: 80 }],
-        Traffic::LargeCorpus => vec![Cold { load_percent: 10 }],
-    }
-}
-
 pub fn run_deployed_benchmark(options: &DeployedBenchmarkOptions) -> Result<()> {
     raise_descriptor_limit()?;
     let process_count = options.cluster.origins + options.cluster.edges;
-    let cpus = CpuAllocation::new(process_count, !options.unpinned)?;
+    let cpus = CpuAllocation::new(process_count, options.pinned)?;
     let mut comparisons = String::new();
     for traffic in &options.traffic {
         comparisons += &run_traffic(options, *traffic, &cpus)?;
     }
-    print!("\n{comparisons}");
+    let [sha1_rate, sha256_rate] = [MacAlgorithm::Sha1, MacAlgorithm::Sha256]
+        .map(|algorithm| kernel::measure_hmac_rate(algorithm) / 1e9);
+    println!("\n{}", describe_machine()?);
+    println!("unshared HMAC, GB per CPU-second: SHA-1 {sha1_rate:.2}, SHA-256 {sha256_rate:.2}");
+    print!("{comparisons}");
     Ok(())
 }
 
@@ -149,7 +154,7 @@ fn run_traffic(
     cpus: &CpuAllocation,
 ) -> Result<String> {
     let traffic_name = get_value_name(&traffic);
-    let site = Site::new(traffic, options.scale);
+    let site = Site::new(traffic, options.scale, options.seed);
     let start_time = Instant::now();
     let report_progress = |step: &str| {
         let seconds = start_time.elapsed().as_secs_f64();
@@ -161,19 +166,16 @@ fn run_traffic(
     }
     let corpus_group = ProcessGroup::create(&options.directory)?;
     let tree = &corpus_group.directory;
-    site.write_pool(tree, rand::random())?;
+    site.write_pool(tree)?;
     site.write_update(tree, 1)?;
     report_progress("is written");
     let servers = options.list_servers()?;
-    let phases = match &options.phases[..] {
-        [] => list_default_phases(traffic),
-        phases => phases.to_vec(),
-    };
+    let phases = &options.phases;
 
     let mut deployments = Vec::new();
     let mut publish_series = Vec::new();
     for (name, kind, binary) in &servers {
-        let deployment = Deployment::create(options, *kind, binary, &site, tree)?;
+        let deployment = Deployment::create(options, name, *kind, binary, &site, tree)?;
         publish_series.push(Series {
             name: name.clone(),
             runs: vec![deployment.publish_figures.clone()],
@@ -183,25 +185,16 @@ fn run_traffic(
     // The corpus's writeback would otherwise fall into some server's phase.
     rustix::fs::syncfs(File::open(tree)?)?;
     report_progress("is published");
-    let cached_size = estimate_cached_size(&site, &phases, options.cluster.edges);
-    let _prefaulted_memory = prefault_memory(cached_size)?;
+    let mut prefaulted_memory = Vec::new();
     if options.dedicated {
+        let cached_size = estimate_cached_size(&site, phases, options.cluster.edges);
+        prefaulted_memory.extend(prefault_memory(cached_size)?);
         // Huge pages need whole free blocks. The first `cached_size` bytes reuse the partial ones.
         prefault_memory(3 * cached_size)?;
+        report_progress("has its memory");
     }
-    report_progress("has its memory");
-
-    let capacity = match options.capacity {
-        Some(capacity) => capacity,
-        None => {
-            let mut nginx =
-                Deployment::create(options, ServerKind::Nginx, &options.nginx, &site, tree)?;
-            nginx.start(options, cpus)?;
-            PhaseRunner::new(options, &site, &nginx, cpus, 0).measure_capacity()?
-        }
-    };
     println!(
-        "{traffic_name}: {} files, {:.2} GB, --capacity {capacity:.0}",
+        "{traffic_name}: {} files, {:.2} GB",
         site.packages.len() + site.indexes.len() + site.images.len(),
         site.sum_sizes() as f64 / 1e9
     );
@@ -221,9 +214,14 @@ fn run_traffic(
             deployment.start(options, cpus)?;
             report_progress(&format!("is served by {name}"));
             let mut runner = PhaseRunner::new(options, &site, deployment, cpus, seed);
+            let mut first_warm_figures: Option<Figures> = None;
             for (phase, all_series) in phases.iter().zip(&mut series_by_phase) {
-                let (figures, completion) = (runner.measure_phase(*phase, capacity))
-                    .with_context(|| deployment.read_logs())?;
+                let (mut figures, completion) =
+                    (runner.measure_phase(*phase)).with_context(|| deployment.read_logs())?;
+                if let Phase::Warm(_) = phase {
+                    let light_figures = first_warm_figures.get_or_insert_with(|| figures.clone());
+                    figures.extend(compute_marginal_figures(light_figures, &figures));
+                }
                 report_progress(&format!("{phase}, {name}: {}", format_run(&figures)));
                 lowest_completion = lowest_completion.min(completion);
                 all_series[server_index].runs.push(figures);
@@ -231,17 +229,20 @@ fn run_traffic(
             deployment.stop()?;
         }
     }
-    let mut comparisons = format_comparison(&format!("{traffic_name} publish"), &publish_series);
+    print!(
+        "{}",
+        format_table(&format!("{traffic_name} publish"), &publish_series)
+    );
+    let mut comparisons = String::new();
     for (phase, all_series) in phases.iter().zip(&series_by_phase) {
         let name = format!("{traffic_name} {phase}");
-        print_summary(&name, all_series)?;
+        print!("{}", format_table(&name, all_series));
         comparisons += &format_comparison(&name, all_series);
     }
     ensure!(
         lowest_completion >= 0.999,
         "the figures do not count: a run's completion is {lowest_completion}"
     );
-    report_progress(&format!("is measured\n{comparisons}"));
     drop(deployments);
     delete_files(tree);
     report_progress("is deleted");

@@ -1,57 +1,103 @@
 //! Sends one plan of sessions to a deployment, beside publishes, and computes the figures.
 
 use std::fmt;
-use std::num::NonZeroU64;
-use std::path::Path;
 use std::process::Command;
 use std::str::FromStr;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
+use rand::RngExt;
 use rayon::prelude::*;
-use splitkey_crypto::MacAlgorithm;
 use splitkey_harness::{
     Target,
-    dev_cluster::{Metrics, Process, Signal},
-    tls::Mode,
+    dev_cluster::{Process, Signal},
 };
 
 use super::deployment::Deployment;
-use super::kernel::measure_hmac_rate;
+use super::figures::{UsageSample, compute_metric_figures, compute_usage_figures};
 use super::{DeployedBenchmarkOptions, get_value_name};
 use crate::benchmark::isolation::{CpuAllocation, drop_kernel_caches};
-use crate::benchmark::measurement::{Figures, SENT_BYTES, sum_cpu_seconds};
+use crate::benchmark::measurement::Figures;
 use crate::generator::sessions::{Arrivals, Plan, SessionLoad, SessionReport, Site, Traffic};
+use crate::generator::traffic::create_rng;
 
 /// Concurrent sessions of the closed loop, for each edge.
 const SATURATING_CLIENTS_PER_EDGE: u64 = 64;
-/// Sessions that the closed loop draws. It repeats them if it needs more.
-const SATURATING_SESSION_COUNT: f64 = 200_000.0;
+/// Requests that the closed loop draws. It repeats them if it needs more.
+const SATURATING_REQUEST_COUNT: f64 = 400_000.0;
+/// Unmeasured load before a warm phase, in which the nodes adapt to its rate.
+const LEAD_IN_DURATION: Duration = Duration::from_secs(1);
+const IDLE_DURATION: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy)]
+pub enum Rate {
+    Light,
+    Medium,
+    Heavy,
+    RequestsPerSecond(u32),
+}
+
+impl Rate {
+    /// Heavy load is about 2 GB or 10,000 requests per second, whichever a traffic reaches first.
+    fn get_requests_per_second(self, traffic: Traffic) -> f64 {
+        let (light_rate, heavy_rate) = match traffic {
+            Traffic::Packages => (500.0, 3000.0),
+            Traffic::Images => (500.0, 2000.0),
+            Traffic::SmallFiles | Traffic::LongTail | Traffic::LargeCorpus => (1000.0, 10_000.0),
+        };
+        match self {
+            Self::Light => light_rate,
+            Self::Medium => heavy_rate / 2.0,
+            Self::Heavy => heavy_rate,
+            Self::RequestsPerSecond(rate) => rate.into(),
+        }
+    }
+}
+
+impl fmt::Display for Rate {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Light => write!(formatter, "light"),
+            Self::Medium => write!(formatter, "medium"),
+            Self::Heavy => write!(formatter, "heavy"),
+            Self::RequestsPerSecond(rate) => write!(formatter, "{rate}"),
+        }
+    }
+}
+
+/// Before the first phase that is not cold, every file is downloaded through every edge.
 #[derive(Clone, Copy)]
 pub enum Phase {
     /// Open loop on empty caches, until a fixed multiple of the corpus is delivered.
-    Cold { load_percent: u32 },
-    /// Open loop with new sessions, after a warm-up.
-    Warm { load_percent: u32 },
-    /// Closed loop, after a warm-up.
+    Cold(Rate),
+    /// Open loop.
+    Warm(Rate),
+    /// Closed loop.
     Saturated,
-    /// Closed loop, after every file was downloaded through every edge.
-    Hits,
+    /// No requests and no publishes.
+    Idle,
 }
 
 impl FromStr for Phase {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (name, percent) = text.split_once('-').unwrap_or((text, ""));
-        match (name, percent.parse()) {
-            ("cold", Ok(load_percent @ 1..)) => Ok(Self::Cold { load_percent }),
-            ("warm", Ok(load_percent @ 1..)) => Ok(Self::Warm { load_percent }),
-            _ if text == "saturated" => Ok(Self::Saturated),
-            _ if text == "hits" => Ok(Self::Hits),
-            _ => Err("expected cold-PERCENT, warm-PERCENT, saturated or hits"),
+        const USAGE: &str = "expected cold-RATE, warm-RATE, saturated or idle, \
+            where RATE is light, medium, heavy or a number of requests per second";
+        let parse_rate = |text: &str| match (text, text.parse()) {
+            ("light", _) => Ok(Rate::Light),
+            ("medium", _) => Ok(Rate::Medium),
+            ("heavy", _) => Ok(Rate::Heavy),
+            (_, Ok(rate @ 1..)) => Ok(Rate::RequestsPerSecond(rate)),
+            _ => Err(USAGE),
+        };
+        match text.split_once('-') {
+            Some(("cold", rate)) => parse_rate(rate).map(Self::Cold),
+            Some(("warm", rate)) => parse_rate(rate).map(Self::Warm),
+            None if text == "saturated" => Ok(Self::Saturated),
+            None if text == "idle" => Ok(Self::Idle),
+            _ => Err(USAGE),
         }
     }
 }
@@ -59,10 +105,10 @@ impl FromStr for Phase {
 impl fmt::Display for Phase {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Cold { load_percent } => write!(formatter, "cold-{load_percent}"),
-            Self::Warm { load_percent } => write!(formatter, "warm-{load_percent}"),
+            Self::Cold(rate) => write!(formatter, "cold-{rate}"),
+            Self::Warm(rate) => write!(formatter, "warm-{rate}"),
             Self::Saturated => write!(formatter, "saturated"),
-            Self::Hits => write!(formatter, "hits"),
+            Self::Idle => write!(formatter, "idle"),
         }
     }
 }
@@ -70,7 +116,7 @@ impl fmt::Display for Phase {
 /// The bytes that a cold phase requests, as a multiple of the corpus.
 fn get_cold_multiple(traffic: Traffic) -> f64 {
     match traffic {
-        Traffic::Packages => 5.0,
+        Traffic::Packages | Traffic::Images => 5.0,
         Traffic::SmallFiles => 10.0,
         Traffic::LongTail => 2.0,
         // No cache then holds more than if the corpus were ten times the memory.
@@ -89,29 +135,12 @@ pub fn estimate_cached_size(site: &Site, phases: &[Phase], edge_count: usize) ->
     PROCESS_MEMORY + (site.sum_sizes() as f64 * copy_count) as u64
 }
 
-/// Returns the completed reads of the block device that holds `path`, by any process.
-fn count_disk_reads(path: &Path) -> Option<u64> {
-    let device = rustix::fs::stat(path).ok()?.st_dev;
-    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-    let counters = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")).ok()?;
-    counters.split_whitespace().next()?.parse().ok()
-}
-
-struct Sample {
-    time: Instant,
-    client_cpu_seconds: f64,
-    role_cpu_seconds: Vec<f64>,
-    metrics: Option<Metrics>,
-    disk_read_count: Option<u64>,
-}
-
 pub struct PhaseRunner<'a> {
     options: &'a DeployedBenchmarkOptions,
     site: &'a Site,
     deployment: &'a Deployment,
     cpus: &'a CpuAllocation,
-    /// The seed of the last plan. No two plans of one benchmark's run have the same.
-    seed: u64,
+    round_seed: u64,
     has_served: bool,
     is_warm: bool,
 }
@@ -129,74 +158,74 @@ impl<'a> PhaseRunner<'a> {
             site,
             deployment,
             cpus,
-            seed: round_seed << 16,
+            round_seed,
             has_served: false,
             is_warm: false,
         }
     }
 
-    /// Returns the sessions per second of a closed loop, without a warm-up.
-    pub fn measure_capacity(mut self) -> Result<f64> {
-        self.is_warm = true;
-        let (figures, _) = self.measure_phase(Phase::Saturated, 0.0)?;
-        let figure = figures.iter().find(|figure| figure.0 == "sessions/s");
-        Ok(figure.context("no session rate")?.1)
-    }
-
     /// Returns the figures, and the fraction of the sessions that completed.
-    pub fn measure_phase(&mut self, phase: Phase, capacity: f64) -> Result<(Figures, f64)> {
-        let is_cold = matches!(phase, Phase::Cold { .. });
-        ensure!(
-            !is_cold || !self.has_served,
-            "only the first phase can be cold"
-        );
-        self.has_served = true;
-        if is_cold && self.site.traffic == Traffic::LargeCorpus {
-            if self.options.dedicated {
-                drop_kernel_caches()?;
-            } else {
-                self.deployment.evict_corpus()?;
-            }
-        } else if matches!(phase, Phase::Hits) {
-            self.fill_caches()?;
-        } else if !is_cold && !std::mem::replace(&mut self.is_warm, true) {
-            let (plan, arrivals) = self.draw_plan(Phase::Saturated, capacity);
+    pub fn measure_phase(&mut self, phase: Phase) -> Result<(Figures, f64)> {
+        self.prepare_caches(phase)?;
+        if let Phase::Warm(_) = phase {
+            let (plan, arrivals) = self.draw_plan(phase, LEAD_IN_DURATION);
             self.send_plan(&plan, arrivals)?;
         }
-        let (plan, arrivals) = self.draw_plan(phase, capacity);
-        let start = self.take_sample(Instant::now())?;
+        let (plan, arrivals) = self.draw_plan(phase, self.options.duration);
+        let read_usage = || UsageSample::read_deployment(self.deployment, &self.options.directory);
+        let start_metrics = self.deployment.read_metrics()?;
         let profiler = (self.options.profiler.as_ref())
-            .filter(|_| start.metrics.is_some())
+            .filter(|_| start_metrics.is_some() || self.options.profile_peers)
             .map(|script| self.create_profiler_command(script, phase).spawn())
             .transpose()?;
-        let algorithm = match self.options.mode {
-            Mode::Sha1 => MacAlgorithm::Sha1,
-            _ => MacAlgorithm::Sha256,
+        let measure_usage = || {
+            let start = read_usage()?;
+            let report = match phase {
+                Phase::Idle => {
+                    std::thread::sleep(IDLE_DURATION);
+                    SessionReport::default()
+                }
+                _ => self.send_plan(&plan, arrivals)?,
+            };
+            // Work that outlasts the last response, such as a cache's writes, counts as CPU time.
+            (self.deployment).wait_until_idle(Duration::from_millis(100))?;
+            let figures = compute_usage_figures(&start, &read_usage()?, &report);
+            anyhow::Ok((figures, report))
         };
-        let (report, hmac_rate) = std::thread::scope(|scope| {
-            let kernel = scope.spawn(|| {
-                self.cpus.pin_client()?;
-                std::thread::sleep(Duration::from_millis(500));
-                anyhow::Ok(measure_hmac_rate(algorithm))
-            });
-            (self.send_plan(&plan, arrivals), kernel.join())
-        });
-        let end_time = Instant::now();
-        // Work that outlasts the last response, such as a cache's writes, counts as CPU time.
-        let end = (self.deployment.wait_until_idle(Duration::from_millis(100)))
-            .and_then(|()| self.take_sample(end_time));
+        let result = measure_usage();
         if let Some(mut profiler) = profiler {
             Process::open(profiler.id())?.send_signal(Signal::INT);
             profiler.wait()?;
         }
-        let report = report?;
-        let hmac_rate = hmac_rate.map_err(|_| anyhow!("the kernel's thread panicked"))??;
-        let distinct_bytes = is_cold.then(|| plan.sum_distinct_bytes());
+        let (mut figures, report) = result?;
+        if let Some((start, end)) = start_metrics.zip(self.deployment.read_metrics()?) {
+            let distinct_bytes = matches!(phase, Phase::Cold(_)).then(|| plan.sum_distinct_bytes());
+            figures.extend(compute_metric_figures(
+                &start,
+                &end,
+                &report,
+                distinct_bytes,
+            ));
+        }
         let session_count = report.complete_sessions + report.failed_sessions;
-        Ok((
-            self.compute_figures(&start, &end?, &report, distinct_bytes, hmac_rate),
-            report.complete_sessions as f64 / session_count as f64,
-        ))
+        let failed_fraction = report.failed_sessions as f64 / session_count.max(1) as f64;
+        Ok((figures, 1.0 - failed_fraction))
+    }
+
+    fn prepare_caches(&mut self, phase: Phase) -> Result<()> {
+        let has_served = std::mem::replace(&mut self.has_served, true);
+        if let Phase::Cold(_) = phase {
+            ensure!(!has_served, "only the first phase can be cold");
+            match self.site.traffic {
+                Traffic::LargeCorpus if self.options.dedicated => drop_kernel_caches()?,
+                Traffic::LargeCorpus => self.deployment.evict_corpus()?,
+                _ => {}
+            }
+        } else if !std::mem::replace(&mut self.is_warm, true) {
+            self.fill_caches()?;
+            (self.deployment).wait_until_idle(Duration::from_millis(250))?;
+        }
+        Ok(())
     }
 
     fn create_load<'b>(
@@ -205,13 +234,12 @@ impl<'a> PhaseRunner<'a> {
         plan: &'b Plan,
         arrivals: Arrivals,
     ) -> SessionLoad<'b> {
-        let cpu_count = NonZeroU64::new(self.cpus.client_cpus.len() as u64);
         SessionLoad {
             target,
             plan,
             arrivals,
-            mode: self.options.mode,
-            threads: (self.options.threads.or(cpu_count)).unwrap_or(NonZeroU64::MIN),
+            pool_version: self.site.pool_version,
+            threads: self.options.threads,
             confirmed_version: &self.deployment.confirmed_version,
         }
     }
@@ -236,33 +264,35 @@ impl<'a> PhaseRunner<'a> {
         })
     }
 
-    fn draw_plan(&mut self, phase: Phase, capacity: f64) -> (Plan, Arrivals) {
-        self.seed += 1;
-        let (site, seed, duration) = (self.site, self.seed, self.options.duration);
-        let compute_rate = |load_percent| capacity * f64::from(load_percent) / 100.0;
-        match phase {
-            Phase::Cold { load_percent } => {
+    /// The plan depends on the round, `phase` and `duration`, and not on the other phases.
+    fn draw_plan(&self, phase: Phase, duration: Duration) -> (Plan, Arrivals) {
+        let (site, label) = (self.site, format!("{phase} {duration:?}"));
+        let seed = create_rng(self.round_seed, &label, 0).random();
+        let mut arrivals = Arrivals::OpenLoop;
+        let mut plan = match phase {
+            Phase::Cold(rate) => {
                 let byte_count = (site.sum_sizes() as f64 * get_cold_multiple(site.traffic)) as u64;
-                let plan = Plan::draw_for_bytes(site, seed, compute_rate(load_percent), byte_count);
-                (plan, Arrivals::OpenLoop)
+                let rate = rate.get_requests_per_second(site.traffic);
+                Plan::draw_for_bytes(site, seed, rate, byte_count)
             }
-            Phase::Warm { load_percent } => (
-                Plan::draw_for_duration(site, seed, compute_rate(load_percent), duration),
-                Arrivals::OpenLoop,
-            ),
-            Phase::Saturated | Phase::Hits => (
-                Plan::draw_for_duration(
-                    site,
-                    seed,
-                    SATURATING_SESSION_COUNT / duration.as_secs_f64(),
-                    duration,
-                ),
-                Arrivals::ClosedLoop {
+            Phase::Warm(rate) => {
+                let rate = rate.get_requests_per_second(site.traffic);
+                Plan::draw_for_duration(site, seed, rate, duration)
+            }
+            Phase::Saturated => {
+                arrivals = Arrivals::ClosedLoop {
                     client_count: SATURATING_CLIENTS_PER_EDGE * self.options.cluster.edges as u64,
                     duration,
-                },
-            ),
+                };
+                let rate = SATURATING_REQUEST_COUNT / duration.as_secs_f64();
+                Plan::draw_for_duration(site, seed, rate, duration)
+            }
+            Phase::Idle => Plan::default(),
+        };
+        if let Some(mac_offer) = self.options.macs {
+            plan.set_mac_offer(mac_offer);
         }
+        (plan, arrivals)
     }
 
     fn create_profiler_command(&self, script: &str, phase: Phase) -> Command {
@@ -270,6 +300,7 @@ impl<'a> PhaseRunner<'a> {
         command.args(["-c", script]);
         command.env("TRAFFIC", get_value_name(&self.site.traffic));
         command.env("PHASE", phase.to_string());
+        command.env("SERVER", &self.deployment.name);
         for (role, processes) in &self.deployment.roles {
             let pids = Vec::from_iter(processes.iter().map(|process| process.pid.to_string()));
             command.env(format!("{}_PIDS", role.to_uppercase()), pids.join(","));
@@ -304,80 +335,5 @@ impl<'a> PhaseRunner<'a> {
         let wrong_count = report.wrong_responses;
         ensure!(wrong_count == 0, "{wrong_count} wrong or stale responses");
         Ok(report)
-    }
-
-    fn take_sample(&self, time: Instant) -> Result<Sample> {
-        let roles = self.deployment.roles.iter();
-        Ok(Sample {
-            time,
-            client_cpu_seconds: (Process::open(std::process::id())?.read_cpu_time()?).as_secs_f64(),
-            role_cpu_seconds: roles
-                .map(|(_, processes)| sum_cpu_seconds(processes))
-                .collect::<Result<_>>()?,
-            metrics: self.deployment.read_metrics()?,
-            disk_read_count: count_disk_reads(&self.options.directory),
-        })
-    }
-
-    fn compute_figures(
-        &self,
-        start: &Sample,
-        end: &Sample,
-        report: &SessionReport,
-        distinct_bytes: Option<u64>,
-        hmac_rate: f64,
-    ) -> Figures {
-        let seconds = (end.time - start.time).as_secs_f64();
-        let byte_count = report.verified_bytes as f64;
-        let mut figures = Figures::new();
-        let mut add_figure = |name: &str, value: f64| figures.push((name.into(), value));
-        for (index, (role, _)) in self.deployment.roles.iter().enumerate() {
-            let cpu_seconds = end.role_cpu_seconds[index] - start.role_cpu_seconds[index];
-            add_figure(&format!("{role} GB/CPU-s"), byte_count / 1e9 / cpu_seconds);
-            add_figure(&format!("{role} cores"), cpu_seconds / seconds);
-        }
-        let client_cpu_seconds = end.client_cpu_seconds - start.client_cpu_seconds;
-        add_figure("client cores", client_cpu_seconds / seconds);
-        add_figure("GB/s", byte_count / 1e9 / seconds);
-        add_figure("sessions/s", report.complete_sessions as f64 / seconds);
-        add_figure("requests/s", report.complete_responses as f64 / seconds);
-        for (name, quantile) in [("session p50 ms", 0.5), ("session p99 ms", 0.99)] {
-            let time = report.session_time.get_quantile(quantile);
-            add_figure(name, time.unwrap_or(Duration::ZERO).as_secs_f64() * 1e3);
-        }
-        add_figure(
-            "retried connections",
-            report.errors.values().sum::<u64>() as f64,
-        );
-        if let Some((start_count, end_count)) = start.disk_read_count.zip(end.disk_read_count) {
-            let read_count = (end_count - start_count) as f64;
-            add_figure(
-                "disk reads/request",
-                read_count / report.complete_responses as f64,
-            );
-        }
-        let origin_cpu_seconds = end.role_cpu_seconds[0] - start.role_cpu_seconds[0];
-        if let (Some(start), Some(end)) = (&start.metrics, &end.metrics) {
-            let get_increase = |selector: &str| end.sum(selector) - start.sum(selector);
-            add_figure("unshared HMAC GB/s", hmac_rate / 1e9);
-            add_figure(
-                "  origin reaches %",
-                100.0 * byte_count / origin_cpu_seconds / hmac_rate,
-            );
-            let missed_bytes = get_increase("splitkey_edge_cache_read_bytes_total{tier=\"fill\"}");
-            add_figure("edge miss bytes %", 100.0 * missed_bytes / byte_count);
-            let fill_bytes = get_increase(&format!("{SENT_BYTES}{{kind=\"fill\"}}"));
-            add_figure(
-                "origin share %",
-                100.0 * get_increase(SENT_BYTES) / byte_count,
-            );
-            add_figure("  fill %", 100.0 * fill_bytes / byte_count);
-            let disk_bytes = get_increase("splitkey_origin_disk_read_bytes_total");
-            add_figure("disk/verified bytes", disk_bytes / byte_count);
-            if let Some(distinct_bytes) = distinct_bytes {
-                add_figure("fill/distinct bytes", fill_bytes / distinct_bytes as f64);
-            }
-        }
-        figures
     }
 }

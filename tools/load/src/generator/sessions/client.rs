@@ -2,18 +2,23 @@
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
+use std::path::Path;
 use std::sync::atomic::Ordering::Acquire;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use openssl::ssl::SslContext;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use splitkey_harness::{corpus::FileKind, tls::create_session};
+use splitkey_harness::{
+    corpus::FileKind,
+    tls::{Mode, create_session},
+};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::plan::{Request, Session};
+use super::behavior::{MacOffer, Request, Session};
 use super::{SessionLoad, SessionReport};
 use crate::generator::batch_reader::BatchReader;
 use crate::generator::download::{PACING_SLACK, RECORDS_PER_YIELD, WrongResponse};
@@ -27,6 +32,21 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 fn uses_batch_reader(session: &Session) -> bool {
     !session.id.is_multiple_of(8)
         && session.list_downloads().map(|file| file.size).sum::<u64>() > 256 << 10
+}
+
+fn create_context(mac_offer: MacOffer, ca_certificate: &Path) -> Result<SslContext> {
+    let mode = match mac_offer {
+        MacOffer::Sha1 => Mode::Sha1,
+        MacOffer::Sha256 | MacOffer::Both => Mode::Sha256,
+    };
+    let mut builder = mode.create_context_builder(ca_certificate)?;
+    if mac_offer == MacOffer::Both {
+        builder.set_cipher_list(
+            "ECDHE-ECDSA-AES128-SHA256:ECDHE-RSA-AES128-SHA256:\
+             ECDHE-ECDSA-AES128-SHA:ECDHE-RSA-AES128-SHA",
+        )?;
+    }
+    Ok(builder.build())
 }
 
 struct CachedIndex {
@@ -45,19 +65,19 @@ struct PendingResponse<'a> {
 /// The state that the sessions of one thread share.
 pub(super) struct SessionClient<'a> {
     load: &'a SessionLoad<'a>,
-    context: SslContext,
+    /// Indexed by `MacOffer`.
+    contexts: Vec<SslContext>,
     cached_indexes: RefCell<HashMap<&'a str, CachedIndex>>,
     report: RefCell<SessionReport>,
 }
 
 impl<'a> SessionClient<'a> {
     pub fn new(load: &'a SessionLoad) -> Result<Self> {
-        let context = load
-            .mode
-            .create_context_builder(&load.target.ca_certificate)?;
+        let contexts = (MacOffer::value_variants().iter())
+            .map(|mac_offer| create_context(*mac_offer, &load.target.ca_certificate));
         Ok(Self {
             load,
-            context: context.build(),
+            contexts: contexts.collect::<Result<_>>()?,
             cached_indexes: RefCell::default(),
             report: RefCell::default(),
         })
@@ -67,7 +87,7 @@ impl<'a> SessionClient<'a> {
         self.report.take()
     }
 
-    /// A paced session reads at full speed after `pacing_end`.
+    /// A paced session reads at full speed after `pacing_end`, which bounds the length of a run.
     pub async fn run_session(
         &self,
         session: &'a Session,
@@ -81,8 +101,10 @@ impl<'a> SessionClient<'a> {
                 let address = self.load.target.addresses.choose(&mut rng);
                 let address = *address.context("no address")?;
                 while !remaining.is_empty() {
-                    let ssl = create_session(&self.context, &self.load.target.hostname)?;
-                    let connection = timeout(TIMEOUT, Connection::open(address, None, ssl, None));
+                    let context = &self.contexts[session.mac_offer as usize];
+                    let ssl = create_session(context, &self.load.target.hostname)?;
+                    let connection = Connection::open(address, None, ssl, session.read_rate);
+                    let connection = timeout(TIMEOUT, connection);
                     let mut connection = connection.await.context("connect")??;
                     if uses_batch_reader(session) {
                         connection.batch_reader =
@@ -111,7 +133,7 @@ impl<'a> SessionClient<'a> {
     }
 
     /// Removes each request from the front of `remaining` when its response is complete. Returns
-    /// early after a response with `Connection: close`.
+    /// early after a response with `Connection: close`. An abort empties `remaining`.
     async fn send_requests(
         &self,
         mut connection: Connection,
@@ -137,6 +159,16 @@ impl<'a> SessionClient<'a> {
             });
             let byte_count = (timeout(TIMEOUT, read).await.context("read")?).context("read")??;
             record_count += 1;
+            if let Some((length, response)) = session.abort_length.zip(pending.front())
+                && response.exchange.verified_bytes >= length
+            {
+                self.check_version(response)?;
+                let mut report = self.report.borrow_mut();
+                report.verified_bytes += response.exchange.verified_bytes;
+                report.aborted_responses += 1;
+                *remaining = &[];
+                return Ok(());
+            }
             if let Some(read_rate) = session.read_rate {
                 let now = Instant::now();
                 next_read_time = next_read_time.max(now - PACING_SLACK)
@@ -156,7 +188,7 @@ impl<'a> SessionClient<'a> {
 
     fn prepare_request(&self, request: &'a Request) -> PendingResponse<'a> {
         let cached_indexes = self.cached_indexes.borrow();
-        let cached = cached_indexes.get(&*request.file.path);
+        let cached = (cached_indexes.get(&*request.file.path)).filter(|_| request.is_conditional);
         let etag = cached.map(|cached| cached.etag.clone());
         let mut exchange = Exchange::new(&request.file, 0, etag);
         exchange.is_head = request.is_head;
@@ -196,21 +228,31 @@ impl<'a> SessionClient<'a> {
         Ok(false)
     }
 
+    fn check_version(&self, response: &PendingResponse) -> Result<()> {
+        let file = &response.request.file;
+        let expected = match file.kind {
+            FileKind::Index => response.minimum_version..=u32::MAX,
+            _ => self.load.pool_version..=self.load.pool_version,
+        };
+        if let Some(version) = (response.exchange.get_version()).or(response.cached_version) {
+            let path = &file.path;
+            ensure!(
+                expected.contains(&version),
+                WrongResponse(format!("{path}: version {version}, expected {expected:?}"))
+            );
+        }
+        Ok(())
+    }
+
     fn record_response(&self, response: &PendingResponse<'a>) -> Result<()> {
         let (exchange, file) = (&response.exchange, &response.request.file);
         ensure!(exchange.is_accepted(), "request refused");
+        self.check_version(response)?;
         if file.kind == FileKind::Index
-            && let Some(version) = exchange.get_version().or(response.cached_version)
+            && let Some((version, etag)) = exchange.get_version().zip(exchange.get_etag())
         {
-            ensure!(
-                version >= response.minimum_version,
-                WrongResponse(format!("{}: version {version} is stale", file.path))
-            );
-            if let Some(etag) = exchange.get_etag() {
-                let etag = etag.into();
-                (self.cached_indexes.borrow_mut())
-                    .insert(&file.path, CachedIndex { etag, version });
-            }
+            let etag = etag.into();
+            (self.cached_indexes.borrow_mut()).insert(&file.path, CachedIndex { etag, version });
         }
         let mut report = self.report.borrow_mut();
         report.verified_bytes += exchange.verified_bytes;

@@ -1,5 +1,6 @@
 //! Client sessions of a package mirror: a seeded plan, and the threads that send it.
 
+mod behavior;
 mod client;
 mod plan;
 mod site;
@@ -10,21 +11,24 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+pub use behavior::MacOffer;
 use client::SessionClient;
 use futures::stream::{FuturesUnordered, StreamExt};
 pub use plan::Plan;
 use serde::{Deserialize, Serialize};
 pub use site::{Site, Traffic};
-use splitkey_harness::{Target, tls::Mode};
+use splitkey_harness::Target;
 use tokio::time::{Instant, sleep_until};
 
 use crate::report::{Histogram, Merge, mergeable};
 
 mergeable! {
     pub struct SessionReport {
-        /// Body bytes of complete responses.
+        /// Body bytes of complete and aborted responses.
         pub verified_bytes: u64,
         pub complete_responses: u64,
+        /// Responses that the client aborted as planned. Their sessions count as complete.
+        pub aborted_responses: u64,
         pub complete_sessions: u64,
         /// Sessions that used all their retries.
         pub failed_sessions: u64,
@@ -53,7 +57,8 @@ pub struct SessionLoad<'a> {
     pub target: &'a Target,
     pub plan: &'a Plan,
     pub arrivals: Arrivals,
-    pub mode: Mode,
+    /// The version of every file that is not an index.
+    pub pool_version: u32,
     pub threads: NonZeroU64,
     /// No response may carry an index older than this value was when its request was sent.
     pub confirmed_version: &'a AtomicU32,

@@ -4,11 +4,14 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use rand::RngExt;
 use rayon::prelude::*;
 use splitkey_harness::{
     content::write_file,
     corpus::{CorpusFile, FileKind},
 };
+
+use crate::generator::traffic::create_rng;
 
 const INDEX_COUNT: usize = 16;
 /// Packages that each publish adds, and that later sessions do not request.
@@ -16,8 +19,10 @@ const NEW_PACKAGE_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Traffic {
-    /// Packages, indexes and images: apt update and install, CI fleets, image downloads, mirror scans
+    /// Packages and index polls: apt update and install, CI fleets, mirror scans
     Packages,
+    /// Image downloads by fast, slow and aborting clients, beside index polls
+    Images,
     /// One to three popular files of 1 to 64 kB on each connection
     SmallFiles,
     /// Rarely requested files, up to 20 on each connection
@@ -35,28 +40,33 @@ struct SizeDistribution {
 
 impl SizeDistribution {
     /// Quantiles follow the golden-ratio sequence, so size does not depend on popularity.
-    fn compute_size(&self, index: usize) -> u64 {
+    fn compute_size(&self, index: usize) -> f64 {
         let quantile = (0.5 + index as f64 * 0.618_033_988_749_894_9).fract();
         let size = self.median * (quantile / (1.0 - quantile)).powf(self.exponent);
-        size.clamp(1000.0, self.maximum) as u64
+        size.clamp(1000.0, self.maximum)
     }
 }
 
 /// Within each kind, files are in the order of their popularity.
 pub struct Site {
     pub traffic: Traffic,
+    /// The content version of the packages and images, which no publish changes.
+    pub pool_version: u32,
     pub indexes: Vec<Arc<CorpusFile>>,
     pub packages: Vec<Arc<CorpusFile>>,
     pub images: Vec<Arc<CorpusFile>>,
 }
 
 impl Site {
-    /// `scale` multiplies the number of packages and the size of images.
-    pub fn new(traffic: Traffic, scale: f64) -> Self {
+    /// `scale` multiplies the number of packages and the size of images. `seed` selects the content,
+    /// and changes each size by up to a tenth.
+    pub fn new(traffic: Traffic, scale: f64, seed: u64) -> Self {
+        let mut rng = create_rng(seed, "site", 0);
         let (package_count, median, exponent, maximum) = match traffic {
-            Traffic::Packages => (1000.0, 59e3, 1.34, 200e6),
+            Traffic::Packages => (600.0, 59e3, 1.34, 200e6),
+            Traffic::Images => (0.0, 0.0, 0.0, 0.0),
             Traffic::SmallFiles => (4000.0, 10e3, 0.7, 64e3),
-            Traffic::LongTail => (20_000.0, 30e3, 0.8, 4e6),
+            Traffic::LongTail => (10_000.0, 30e3, 0.8, 4e6),
             Traffic::LargeCorpus => (500_000.0, 4e3, 0.6, 1e6),
         };
         let sizes = SizeDistribution {
@@ -65,7 +75,8 @@ impl Site {
             maximum,
         };
         let (index_size, image_count) = match traffic {
-            Traffic::Packages => (150_000, 2),
+            Traffic::Packages => (150_000, 0),
+            Traffic::Images => (10_000, 3),
             _ => (10_000, 0),
         };
         let create_file = |kind, path, size| Arc::new(CorpusFile { kind, path, size });
@@ -73,19 +84,25 @@ impl Site {
             let path = format!("/dists/suite-{index}/InRelease");
             create_file(FileKind::Index, path, index_size)
         });
-        let packages = (0..(package_count * scale).ceil() as usize).map(|index| {
+        let mut vary_size = |size: f64| (size * rng.random_range(0.9..1.1)) as u64;
+        let packages = Vec::from_iter((0..(package_count * scale).ceil() as usize).map(|index| {
             let path = format!("/pool/{}/package-{index}.deb", index / 1000);
-            create_file(FileKind::Package, path, sizes.compute_size(index))
-        });
-        let images = (0..image_count).map(|index| {
+            create_file(
+                FileKind::Package,
+                path,
+                vary_size(sizes.compute_size(index)),
+            )
+        }));
+        let images = Vec::from_iter((0..image_count).map(|index| {
             let path = format!("/images/image-{index}.iso");
-            create_file(FileKind::Image, path, (256e6 * scale) as u64)
-        });
+            create_file(FileKind::Image, path, vary_size(256e6 * scale))
+        }));
         Self {
             traffic,
+            pool_version: rng.random(),
             indexes: indexes.collect(),
-            packages: packages.collect(),
-            images: images.collect(),
+            packages,
+            images,
         }
     }
 
@@ -94,10 +111,10 @@ impl Site {
         files.chain(&self.images).map(|file| file.size).sum()
     }
 
-    /// Writes `version` of the packages and images, which no publish changes, under `root`.
-    pub fn write_pool(&self, root: &Path, version: u32) -> io::Result<()> {
+    /// Writes the packages and images under `root`.
+    pub fn write_pool(&self, root: &Path) -> io::Result<()> {
         (self.packages.par_iter().chain(&self.images))
-            .try_for_each(|file| write_file(root, &file.path, version, file.size))
+            .try_for_each(|file| write_file(root, &file.path, self.pool_version, file.size))
     }
 
     /// Writes what the publish of `version` changes under `root`, and returns the paths.
