@@ -9,6 +9,7 @@ mod machine;
 mod measurement;
 mod nginx;
 pub mod origin;
+mod peer;
 pub mod publish;
 mod summary;
 mod workloads;

@@ -25,6 +25,20 @@ static SITE_KEY: LazyLock<rcgen::CertifiedKey<rcgen::KeyPair>> = LazyLock::new(|
     create_key().expect("the algorithm and the name are valid")
 });
 
+/// Reserves a port, and writes `site.pem` and `site.key` into the directory of `group`.
+pub fn create_target(group: &ProcessGroup) -> Result<Target> {
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, group.reserve_ports(1)?));
+    let target = Target {
+        addresses: vec![address],
+        hostname: "localhost".into(),
+        ca_certificate: group.directory.join("site.pem"),
+    };
+    fs::write(&target.ca_certificate, SITE_KEY.cert.pem())?;
+    let private_key = SITE_KEY.signing_key.serialize_pem();
+    fs::write(group.directory.join("site.key"), private_key)?;
+    Ok(target)
+}
+
 pub struct NginxSettings {
     pub worker_count: usize,
     /// Large buffers give the best throughput; nginx's defaults use the least memory.
@@ -54,18 +68,10 @@ impl Nginx {
         content: NginxContent,
         group: ProcessGroup,
     ) -> Result<Self> {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, group.reserve_ports(1)?));
-        let target = Target {
-            addresses: vec![address],
-            hostname: "localhost".into(),
-            ca_certificate: group.directory.join("site.pem"),
-        };
-        fs::write(&target.ca_certificate, SITE_KEY.cert.pem())?;
-        let private_key = SITE_KEY.signing_key.serialize_pem();
-        fs::write(group.directory.join("site.key"), private_key)?;
+        let target = create_target(&group)?;
         fs::write(
             group.directory.join("nginx.conf"),
-            format_config(settings, address, content)?,
+            format_config(settings, target.addresses[0], content)?,
         )?;
 
         let mut command = Command::new(binary);

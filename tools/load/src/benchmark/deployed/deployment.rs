@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use splitkey_harness::{
     RunCommand, Target,
     dev_cluster::{DevCluster, Metrics, Node, Process, ProcessGroup},
@@ -17,6 +18,7 @@ use super::DeployedBenchmarkOptions;
 use crate::benchmark::isolation::{CpuAllocation, delete_files, evict_files, truncate_files};
 use crate::benchmark::measurement::{Figures, sum_cpu_seconds};
 use crate::benchmark::nginx::{Nginx, NginxContent, NginxSettings};
+use crate::benchmark::peer::PeerServer;
 use crate::generator::sessions::Site;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -26,14 +28,22 @@ pub enum ServerKind {
     /// In front of that nginx, one caching nginx takes the place of each edge
     NginxCache,
     Splitkey,
+    #[value(skip)]
+    Peer,
 }
 
 /// Where an origin saves which blobs it has pushed to edges.
 const SENT_BLOBS_FILE_NAME: &str = "sent-blobs-1";
 
+/// Versions increase over all deployments, because the file servers share one tree.
+static NEXT_VERSION: AtomicU32 = AtomicU32::new(2);
+/// nginx checks its open files each second, and a cache in front of it adds up to two.
+const MAX_FILE_SERVER_STALENESS: Duration = Duration::from_secs(4);
+
 enum Servers {
     /// The file server, and then the caches.
     Nginx(Vec<Nginx>),
+    Peer(PeerServer),
     Splitkey(DevCluster),
 }
 
@@ -41,21 +51,25 @@ pub struct Deployment {
     pub name: String,
     /// Processes whose CPU time is summed, by the name of their role.
     pub roles: Vec<(&'static str, Vec<Arc<Process>>)>,
-    /// The version of the last confirmed publish. It stays 0 for nginx, which promises no freshness.
+    /// The version of the last confirmed publish. A file server must serve it once its caches
+    /// have expired.
     pub confirmed_version: AtomicU32,
     /// The cost of publishing the corpus. Empty for nginx.
     pub publish_figures: Figures,
     kind: ServerKind,
+    binary: PathBuf,
     servers: Servers,
     /// Their empty files are deleted after the last round.
     stopped_servers: Vec<Nginx>,
     tree: PathBuf,
-    last_version: AtomicU32,
+    /// When the last update was renamed into `tree`, and its version.
+    last_rename: Mutex<Option<(Instant, u32)>>,
     update_group: ProcessGroup,
 }
 
 fn start_nginx(
     options: &DeployedBenchmarkOptions,
+    binary: &Path,
     cache_count: usize,
     tree: &Path,
 ) -> Result<Vec<Nginx>> {
@@ -66,7 +80,7 @@ fn start_nginx(
             limits_send_buffer: false,
         };
         let group = ProcessGroup::create(&options.directory)?;
-        Nginx::start(&options.nginx, &settings, content, group)
+        Nginx::start(binary, &settings, content, group)
     };
     let worker_count = options.workers.get();
     let mut servers = vec![start_server(worker_count, NginxContent::Tree(tree))?];
@@ -101,10 +115,11 @@ impl Deployment {
             confirmed_version: AtomicU32::new(0),
             publish_figures: Figures::new(),
             kind,
+            binary: binary.into(),
             servers: Servers::Nginx(Vec::new()),
             stopped_servers: Vec::new(),
             tree: tree.into(),
-            last_version: AtomicU32::new(1),
+            last_rename: Mutex::default(),
             update_group: ProcessGroup::create(&options.directory)?,
         };
         if kind == ServerKind::Splitkey {
@@ -147,15 +162,24 @@ impl Deployment {
                 }
                 list_roles(cluster)
             }
+            _ if self.kind == ServerKind::Peer => {
+                let group = ProcessGroup::create(&options.directory)?;
+                let peer =
+                    PeerServer::start(&self.binary, &self.tree, options.workers.get(), group)?;
+                let processes = peer.list_processes()?;
+                self.servers = Servers::Peer(peer);
+                vec![("server", processes)]
+            }
+            Servers::Peer(_) => bail!("{} is already running", self.name),
             Servers::Nginx(servers) if self.kind == ServerKind::NginxCache => {
-                *servers = start_nginx(options, options.cluster.edges, &self.tree)?;
+                *servers = start_nginx(options, &self.binary, options.cluster.edges, &self.tree)?;
                 cpus.pin_servers(&servers[0].workers, 0)?;
                 let workers = servers[1..].iter().flat_map(|cache| cache.workers.clone());
                 vec![("edge", workers.collect())]
             }
             Servers::Nginx(servers) => {
-                *servers = start_nginx(options, 0, &self.tree)?;
-                vec![("nginx", servers[0].workers.clone())]
+                *servers = start_nginx(options, &self.binary, 0, &self.tree)?;
+                vec![("server", servers[0].workers.clone())]
             }
         };
         self.wait_until_idle(Duration::from_millis(250))?;
@@ -183,6 +207,10 @@ impl Deployment {
                 }
                 truncate_files(&discarded_directory)
             }
+            Servers::Peer(_) => {
+                self.servers = Servers::Nginx(Vec::new());
+                Ok(())
+            }
             Servers::Nginx(servers) => {
                 for server in &*servers {
                     server.stop()?;
@@ -197,6 +225,7 @@ impl Deployment {
     pub fn get_target(&self) -> Target {
         match &self.servers {
             Servers::Splitkey(cluster) => cluster.get_target(),
+            Servers::Peer(peer) => peer.target.clone(),
             Servers::Nginx(servers) => {
                 let fronts = &servers[usize::from(self.kind == ServerKind::NginxCache)..];
                 Target {
@@ -210,7 +239,7 @@ impl Deployment {
     /// Drops the corpus of the origins, or of the file server, from the page cache.
     pub fn evict_corpus(&self) -> Result<()> {
         match &self.servers {
-            Servers::Nginx(_) => evict_files(&self.tree),
+            Servers::Nginx(_) | Servers::Peer(_) => evict_files(&self.tree),
             Servers::Splitkey(cluster) => evict_files(&cluster.state_directory),
         }
     }
@@ -237,7 +266,7 @@ impl Deployment {
     }
 
     pub fn publish_update(&self, site: &Site) -> Result<()> {
-        let version = self.last_version.fetch_add(1, Ordering::Relaxed) + 1;
+        let version = NEXT_VERSION.fetch_add(1, Ordering::Relaxed);
         let directory = &self.update_group.directory;
         let paths = site.write_update(directory, version)?;
         match &self.servers {
@@ -245,7 +274,13 @@ impl Deployment {
                 publish_directory(cluster, directory)?;
                 self.confirmed_version.store(version, Ordering::Release);
             }
-            Servers::Nginx(_) => {
+            Servers::Nginx(_) | Servers::Peer(_) => {
+                if let Some((time, version)) =
+                    self.last_rename.lock().replace((Instant::now(), version))
+                    && time.elapsed() >= MAX_FILE_SERVER_STALENESS
+                {
+                    self.confirmed_version.store(version, Ordering::Release);
+                }
                 for path in paths.iter().map(|path| path.trim_start_matches('/')) {
                     fs::rename(directory.join(path), self.tree.join(path))?;
                 }
@@ -269,6 +304,7 @@ impl Deployment {
             Servers::Nginx(servers) => {
                 String::from_iter(servers.iter().map(|server| server.group.read_logs(10)))
             }
+            Servers::Peer(peer) => peer.group.read_logs(10),
             Servers::Splitkey(cluster) => cluster.group.read_logs(10),
         }
     }

@@ -183,7 +183,7 @@ pub fn compute_marginal_figures(light: &Figures, heavy: &Figures) -> Figures {
             |figures: &Figures| Some(figures.iter().find(|figure| figure.0 == name)?.1);
         Some(find_value(heavy)? - find_value(light)?)
     };
-    Vec::from_iter(["nginx", "origin", "edge"].into_iter().filter_map(|role| {
+    Vec::from_iter(["server", "origin", "edge"].into_iter().filter_map(|role| {
         let cost = compute_increase(&format!("{role} CPU-s"))? / compute_increase("requests")?;
         Some((format!("{role} marginal µs/request"), cost * 1e6))
     }))

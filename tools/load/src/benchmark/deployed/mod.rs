@@ -45,9 +45,12 @@ pub struct DeployedBenchmarkOptions {
     /// Binary to measure; repeat it to compare builds [default: the one beside this program]
     #[arg(long)]
     splitkey: Vec<PathBuf>,
-    /// nginx binary, not a wrapper script
-    #[arg(long, default_value = "/opt/nginx/sbin/nginx")]
-    nginx: PathBuf,
+    /// nginx binary, as scripts/build-nginx makes it; repeat it to compare builds with the first
+    #[arg(long, default_value = "/opt/nginx-peer/sbin/nginx")]
+    nginx: Vec<PathBuf>,
+    /// Script that runs another file server, such as scripts/peers/h2o; repeatable
+    #[arg(long)]
+    peer: Vec<PathBuf>,
     /// Servers to measure. Each round starts them anew, in a rotated order
     #[arg(long, value_delimiter = ',', default_value = "nginx,splitkey")]
     servers: Vec<ServerKind>,
@@ -98,7 +101,7 @@ pub struct DeployedBenchmarkOptions {
     /// PHASE, SERVER, ORIGIN_PIDS and EDGE_PIDS set: 'exec perf record -p $ORIGIN_PIDS -o $PHASE.data'
     #[arg(long)]
     profiler: Option<String>,
-    /// Run --profiler for nginx too, with NGINX_PIDS set
+    /// Run --profiler for nginx and --peer too, with SERVER_PIDS set
     #[arg(long)]
     profile_peers: bool,
     #[command(flatten)]
@@ -109,18 +112,22 @@ impl DeployedBenchmarkOptions {
     /// Lists the name, kind and binary of each server.
     fn list_servers(&self) -> Result<Vec<(String, ServerKind, PathBuf)>> {
         let mut servers = Vec::new();
-        for &kind in &self.servers {
-            let name = get_value_name(&kind);
-            match (kind, &self.splitkey[..]) {
-                (ServerKind::Splitkey, []) => servers.push((name, kind, find_binary("splitkey")?)),
-                (ServerKind::Splitkey, [binary]) => servers.push((name, kind, binary.clone())),
-                (ServerKind::Splitkey, binaries) => {
-                    servers.extend(binaries.iter().zip(1..).map(|(path, number)| {
-                        let name = path.file_name().unwrap_or_default().display();
-                        (format!("{number}-{name}"), kind, path.clone())
-                    }))
-                }
-                _ => servers.push((name, kind, self.nginx.clone())),
+        for &kind in self.servers.iter().chain([&ServerKind::Peer]) {
+            let binaries = match kind {
+                ServerKind::Splitkey if self.splitkey.is_empty() => &vec![find_binary("splitkey")?],
+                ServerKind::Splitkey => &self.splitkey,
+                ServerKind::Nginx | ServerKind::NginxCache => &self.nginx,
+                ServerKind::Peer => &self.peer,
+            };
+            for (binary, number) in binaries.iter().zip(1..) {
+                let file_name = binary.file_name().unwrap_or_default().display();
+                let name = match (kind, binaries.len()) {
+                    (ServerKind::Peer, _) => format!("peer:{file_name}"),
+                    (_, 1) => get_value_name(&kind),
+                    (ServerKind::Splitkey, _) => format!("{number}-{file_name}"),
+                    _ => format!("{}:{number}", get_value_name(&kind)),
+                };
+                servers.push((name, kind, binary.clone()));
             }
         }
         Ok(servers)

@@ -6,7 +6,7 @@ use crate::benchmark::summary::{Series, format_median_and_range};
 struct Column {
     label: &'static str,
     figure: &'static str,
-    /// If set, the column is this series' figure divided by `figure`, round by round.
+    /// If set, the column is a figure of the first series of this kind, divided by `figure` round by round.
     peer: Option<[&'static str; 2]>,
 }
 
@@ -29,7 +29,9 @@ impl Column {
     fn format_cell(&self, series: &Series, all_series: &[Series]) -> Option<String> {
         let mut values = series.get_values(self.figure);
         if let Some([peer_name, peer_figure]) = self.peer {
-            let peer = all_series.iter().find(|peer| peer.name == peer_name)?;
+            let peer = all_series
+                .iter()
+                .find(|peer| peer.name.split(':').next() == Some(peer_name))?;
             for (value, peer_value) in values.iter_mut().zip(peer.get_values(peer_figure)) {
                 *value = peer_value / *value;
             }
@@ -38,12 +40,14 @@ impl Column {
     }
 }
 
-const COLUMNS: [Column; 9] = [
-    Column::new("origins/nginx", "origin µs/request").with_peer("nginx", "nginx µs/request"),
-    Column::new("edges/nginx", "edge µs/request").with_peer("nginx", "nginx µs/request"),
+const COLUMNS: [Column; 11] = [
+    Column::new("origins/nginx", "origin µs/request").with_peer("nginx", "server µs/request"),
+    Column::new("edges/nginx", "edge µs/request").with_peer("nginx", "server µs/request"),
+    Column::new("origins/peer", "origin µs/request").with_peer("peer", "server µs/request"),
+    Column::new("edges/peer", "edge µs/request").with_peer("peer", "server µs/request"),
     Column::new("edges/caches", "edge µs/request").with_peer("nginx-cache", "edge µs/request"),
     Column::new("marginal", "origin marginal µs/request")
-        .with_peer("nginx", "nginx marginal µs/request"),
+        .with_peer("nginx", "server marginal µs/request"),
     Column::new("µs", "origin µs/request"),
     Column::new("p50", "session p50 ms"),
     Column::new("p99", "session p99 ms"),
