@@ -70,8 +70,13 @@ impl Cli {
                 .context("cannot grow the descriptor table")?;
         }
         let core_count = std::thread::available_parallelism()?.get();
+        let thread_count = match self.command {
+            // Its control tasks are few and short. Each would wake a second thread for nothing.
+            Edge(_) => 1,
+            _ => core_count.clamp(2, MAX_CONTROL_THREADS),
+        };
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(core_count.clamp(2, MAX_CONTROL_THREADS))
+            .worker_threads(thread_count)
             .thread_name(CONTROL_THREAD_NAME)
             .enable_all()
             .build()?;

@@ -172,9 +172,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
                 (self.request_time, self.is_established) = (now, false);
             }
             self.is_pipelining |= !self.queue.is_empty() || matches!(self.phase, Phase::Lingering);
-            // The origin decides by it whether the request's response can start.
+            // The origin decides by it whether the request's response can start. It leaves with the
+            // request, and causes no write of its own if the client only closes.
             if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
-                self.send_credit(links, now);
+                self.defer_credit(links);
+                self.credit_time = now;
             }
             match self.route.filter(|_| self.credit_offset.is_none()) {
                 Some(Route { link_index, id }) if data.is_empty() => {
@@ -262,12 +264,17 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
 
     /// Ends the route with `frame`, which is `Close` or `Detach`.
     pub fn leave_route(&mut self, frame: EdgeFrame, links: &mut Slab<Link>) {
-        if let Some(Route { link_index, id }) = self.route.take() {
+        if let Some(Route { link_index, id }) = self.route {
             // Without the last credit, the origin would count a complete response as cut.
-            if let Some(credit) = self.take_credit() {
-                links[link_index].send_later(id, credit);
-            }
+            self.defer_credit(links);
             links[link_index].send_later(id, frame);
+            self.route = None;
+        }
+    }
+
+    fn defer_credit(&mut self, links: &mut Slab<Link>) {
+        if let (Some(credit), Some(Route { link_index, id })) = (self.take_credit(), self.route) {
+            links[link_index].send_later(id, credit);
         }
     }
 

@@ -1,10 +1,9 @@
 //! Accepts clients and distributes them over the workers.
 //!
-//! The first worker accepts, and keeps the clients itself while it has no more than the others. A
-//! thread of its own for that would cost each connection two more wake-ups.
+//! The first worker accepts, and keeps the clients itself while it has spare capacity. A thread of
+//! its own for that would cost each connection two more wake-ups.
 
 use std::{
-    cmp::Reverse,
     io::{self, ErrorKind},
     net::{SocketAddr, TcpStream},
     os::fd::{AsFd, AsRawFd, RawFd},
@@ -17,13 +16,13 @@ use socket2::Socket;
 use splitkey_link::{ACCEPT_RETRY_DELAY, Listener};
 use tokio::sync::oneshot;
 
-use super::{ClientPermit, Relay, client_rate::MIN_UNSENT_LENGTH, worker::WorkerHandle};
+use super::{
+    ClientPermit, Relay, client_rate::MIN_UNSENT_LENGTH, placement::Placement, worker::WorkerHandle,
+};
 use crate::metrics::Outcome;
 
 /// Connections accepted in one turn of the worker.
 const MAX_BATCH_SIZE: usize = 256;
-/// The accepting worker keeps a client unless it has this many more than another worker.
-const MAX_CLIENT_SURPLUS: usize = 1;
 /// A starting edge leaves clients in the backlog until it has a link, for at most this long. They
 /// would otherwise be reset, and most clients try no other address after a reset.
 const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -60,7 +59,7 @@ pub(super) async fn accept_clients(listener: Listener, relay: &Relay) {
     relay.workers[0].start_accepting(Acceptor {
         listener,
         relay: relay.clone(),
-        last_worker_index: 0,
+        placement: Placement::new(relay.workers.len(), Instant::now()),
         ready_at: Some(Instant::now()),
         _closed_sender: closed_sender,
     });
@@ -72,7 +71,7 @@ pub(super) async fn accept_clients(listener: Listener, relay: &Relay) {
 pub(super) struct Acceptor {
     listener: Listener,
     relay: Relay,
-    last_worker_index: usize,
+    placement: Placement,
     /// When to call [`Self::accept_batch`]. `None` while the backlog is empty.
     pub ready_at: Option<Instant>,
     _closed_sender: oneshot::Sender<()>,
@@ -100,18 +99,16 @@ impl Acceptor {
                     return self.ready_at = Some(now + ACCEPT_RETRY_DELAY);
                 }
             };
-            let worker_index = self.choose_worker();
-            let worker = &self.relay.workers[worker_index];
+            let workers = &self.relay.workers;
+            let worker =
+                &workers[(self.placement).choose_worker(|index| workers[index].get_state(), now)];
             let admission = if worker.is_overloaded.load(Relaxed) {
                 Err(Outcome::Refused)
             } else {
                 self.relay.limits.acquire_permit(address.ip())
             };
             match admission {
-                Ok(permit) => {
-                    self.last_worker_index = worker_index;
-                    add_client(worker, socket, address, permit);
-                }
+                Ok(permit) => add_client(worker, socket, address, permit),
                 // With the inherited linger time, dropping the socket resets it.
                 Err(outcome) => outcome.get_counter().inc(),
             }
@@ -121,21 +118,5 @@ impl Acceptor {
                 return self.ready_at = None;
             }
         }
-    }
-
-    fn choose_worker(&self) -> usize {
-        let get_rank = |index: &usize| {
-            let worker = &self.relay.workers[*index];
-            let surplus = if *index == 0 { 0 } else { MAX_CLIENT_SURPLUS };
-            (
-                worker.health.load(Relaxed),
-                !worker.is_overloaded.load(Relaxed),
-                Reverse(worker.client_count.load(Relaxed) + surplus),
-                *index < self.last_worker_index,
-            )
-        };
-        (0..self.relay.workers.len())
-            .max_by_key(get_rank)
-            .unwrap_or(0)
     }
 }

@@ -5,7 +5,7 @@ use std::{
     net::{Shutdown, SocketAddr, TcpStream},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Wake,
     thread,
@@ -30,6 +30,7 @@ use super::{
     batching::Batching,
     client_rate::MAX_UNSENT_LENGTH,
     listener::Acceptor,
+    placement::WorkerState,
     poller::{Poller, Registry, TIMER_TOKEN, WAKE_TOKEN},
     selection::OriginProfile,
 };
@@ -50,6 +51,7 @@ pub(super) struct WorkerHandle {
     /// An origin has reported this edge's name as revoked.
     pub is_edge_revoked: AtomicBool,
     pub client_count: AtomicUsize,
+    busy_nanoseconds: AtomicU64,
     /// The number of this edge's workers that have an accepting link.
     accepting_count: Arc<AtomicUsize>,
 }
@@ -103,6 +105,7 @@ impl WorkerHandle {
             has_origin_capacity: AtomicBool::new(false),
             is_edge_revoked: AtomicBool::new(false),
             client_count: AtomicUsize::new(0),
+            busy_nanoseconds: AtomicU64::new(0),
             accepting_count,
         });
         let worker_handle = Arc::clone(&handle);
@@ -155,6 +158,15 @@ impl WorkerHandle {
 
     pub fn is_accepting(&self) -> bool {
         self.health.load(Relaxed) == LinkHealth::Accepting as u8
+    }
+
+    pub fn get_state(&self) -> WorkerState {
+        WorkerState {
+            health: self.health.load(Relaxed),
+            is_overloaded: self.is_overloaded.load(Relaxed),
+            client_count: self.client_count.load(Relaxed),
+            busy_time: Duration::from_nanos(self.busy_nanoseconds.load(Relaxed)),
+        }
     }
 
     pub fn start_drain(&self) {
@@ -258,6 +270,7 @@ impl<Source: ContentSource> Worker<Source> {
                 .then_some(now)
                 .or_else(|| self.engine.get_deadline());
             deadline = accept_time.into_iter().chain(engine_time).min();
+            (self.handle.busy_nanoseconds).fetch_add(now.elapsed().as_nanos() as u64, Relaxed);
             if let Some(time) = self.batching.record_turn(events.iter().count(), now)
                 && deadline.is_none_or(|deadline| deadline > time)
             {
@@ -429,6 +442,8 @@ impl LinkSocket {
         if !frames.is_empty() {
             self.stream.enqueue(frames)?;
             frames.clear();
+        } else if self.stream.unsent_length() == 0 {
+            return Ok(());
         }
         self.stream.flush().map(drop)
     }
