@@ -100,6 +100,8 @@ pub enum EdgeFrame<'a> {
     Ping(u64),
     /// Link frame: the edge is shutting down, so close each connection after its current response.
     Drain,
+    /// Like `Drain`, for one connection. Only after a `Load` with `can_drain_connections`.
+    DrainConnection,
     /// Opens a connection that carries only a descriptor's records.
     Attach(Attach),
     /// Like `Close`, but the download continues from another origin.
@@ -168,10 +170,24 @@ pub struct OriginLoad {
     pub utilization: Option<NonZeroU8>,
     /// It has no vote, so each of its majority barriers takes one more peer.
     pub is_learner: bool,
+    /// False for release 0.4.0, which closes the link on a `DrainConnection`.
+    pub can_drain_connections: bool,
+    /// What a read from its disk takes, from [`Self::round_disk_delay`].
+    pub disk_delay: Duration,
 }
 
 impl OriginLoad {
     pub const FULL_SHARE: NonZeroU8 = NonZeroU8::MAX;
+    const DISK_DELAY_UNIT: Duration = Duration::from_millis(20);
+
+    /// Returns the longest delay that a frame can state and that is at most `delay`.
+    pub fn round_disk_delay(delay: Duration) -> Duration {
+        Self::DISK_DELAY_UNIT * u32::from(Self::encode_disk_delay(delay))
+    }
+
+    fn encode_disk_delay(delay: Duration) -> u8 {
+        (delay.as_millis() / Self::DISK_DELAY_UNIT.as_millis()).min(63) as u8
+    }
 
     /// `fraction` is the used part of the origin's scarcest resource.
     pub fn encode_utilization(fraction: f64) -> NonZeroU8 {
@@ -191,6 +207,8 @@ impl Default for OriginLoad {
             share: Self::FULL_SHARE,
             utilization: None,
             is_learner: false,
+            can_drain_connections: false,
+            disk_delay: Duration::ZERO,
         }
     }
 }
@@ -317,6 +335,7 @@ impl<'a> EdgeFrame<'a> {
                     0x06
                 }
                 Self::Drain => 0x07,
+                Self::DrainConnection => 0x0b,
                 Self::Attach(attach) => {
                     payload.put_slice(&attach.id.0);
                     payload.put_u64(attach.record_index);
@@ -352,6 +371,7 @@ impl<'a> EdgeFrame<'a> {
                 0x05 => Self::Close,
                 0x06 => Self::Ping(payload.try_get_u64()?),
                 0x07 => Self::Drain,
+                0x0b => Self::DrainConnection,
                 0x08 => Self::Attach(Attach {
                     id: DescriptorId(*take_array(payload)?),
                     record_index: payload.try_get_u64()?,
@@ -447,7 +467,11 @@ impl<'a> OriginFrame<'a> {
                     let milliseconds = load.barrier_latency.as_millis();
                     payload.put_u16(milliseconds.try_into().unwrap_or(u16::MAX));
                     payload.put_u8(load.utilization.map_or(0, NonZeroU8::get));
-                    payload.put_u8(load.is_learner.into());
+                    payload.put_u8(
+                        OriginLoad::encode_disk_delay(load.disk_delay) << 2
+                            | u8::from(load.can_drain_connections) << 1
+                            | u8::from(load.is_learner),
+                    );
                     payload.put_u8(load.share.get());
                     0x89
                 }
@@ -540,12 +564,18 @@ impl<'a> OriginFrame<'a> {
                     accepting: payload.try_get_u8()? != 0,
                 },
                 0x88 => Self::Pong(payload.try_get_u64()?),
-                0x89 => Self::Load(OriginLoad {
-                    barrier_latency: Duration::from_millis(payload.try_get_u16()?.into()),
-                    utilization: NonZeroU8::new(payload.try_get_u8()?),
-                    is_learner: payload.try_get_u8()? & 1 != 0,
-                    share: NonZeroU8::new(payload.try_get_u8()?).ok_or(FrameError::Malformed)?,
-                }),
+                0x89 => {
+                    let barrier_latency = Duration::from_millis(payload.try_get_u16()?.into());
+                    let &[utilization, flags, share] = take_array(payload)?;
+                    Self::Load(OriginLoad {
+                        barrier_latency,
+                        share: NonZeroU8::new(share).ok_or(FrameError::Malformed)?,
+                        utilization: NonZeroU8::new(utilization),
+                        is_learner: flags & 1 != 0,
+                        can_drain_connections: flags & 2 != 0,
+                        disk_delay: OriginLoad::DISK_DELAY_UNIT * u32::from(flags >> 2),
+                    })
+                }
                 0x8a => Self::Demand(OriginDemand {
                     committed: payload.try_get_u64()?,
                     capacity: payload.try_get_u64()?,

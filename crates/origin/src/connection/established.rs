@@ -97,6 +97,8 @@ pub(crate) struct Established {
     pub(super) deferred_since: Option<Instant>,
     /// The client would repeat a request that crosses a close. None does so with a connection's first.
     pub(super) repeats_requests: bool,
+    /// The edge wants the client at another origin.
+    has_drain_request: bool,
 }
 
 impl Established {
@@ -128,6 +130,7 @@ impl Established {
             progressed_at: now,
             deferred_since: None,
             repeats_requests: false,
+            has_drain_request: false,
         }
     }
 
@@ -171,7 +174,7 @@ impl Established {
             let remaining_seconds = interval.as_secs_f64()
                 * (self.transport.get_undrained_length() as f64 / progress as f64);
             // The client then sees the close with the end of its response.
-            if context.peer.is_draining
+            if self.is_draining(context)
                 && !self.repeats_requests
                 && self.is_idle()
                 && remaining_seconds >= MIN_REMAINING_DURATION.as_secs_f64()
@@ -180,6 +183,16 @@ impl Established {
             }
         }
         Ok(())
+    }
+
+    /// Makes the connection end as in a shutdown.
+    pub fn start_drain(&mut self) -> Transition {
+        self.has_drain_request = true;
+        Ok(())
+    }
+
+    pub(super) fn is_draining(&self, context: &Context) -> bool {
+        self.has_drain_request || context.peer.is_draining
     }
 
     /// Whether no request has begun to arrive since the last response started.
@@ -278,12 +291,12 @@ impl Established {
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
         }
+        let is_draining = self.is_draining(context);
         if let Phase::Sending(body) = &mut self.phase {
             body.is_waiting_for_budget = false;
-            body.is_last |= context.peer.is_draining && !self.repeats_requests;
+            body.is_last |= is_draining && !self.repeats_requests;
         }
         let config = context.environment.site.get_config();
-        let is_draining = context.peer.is_draining;
         match self.phase {
             Phase::Reading {
                 head_started_at: Some(started_at),

@@ -119,7 +119,7 @@ impl Established {
             let is_last_request = input[request_end..]
                 .iter()
                 .all(|byte| b"\r\n".contains(byte));
-            if is_last_request && (context.peer.is_draining || state.is_none()) {
+            if is_last_request && (self.is_draining(context) || state.is_none()) {
                 request.keep_alive = false;
             }
             let Some(state) = state else {

@@ -11,7 +11,7 @@ use splitkey_link::frame::{
 use super::{Engine, LinkIndex};
 use crate::{
     admission::Work,
-    connection::{Connection, Ending, count_error},
+    connection::{Connection, Ending, Established, count_error},
     metrics::{METRICS, SentKind},
     relay::{DRAIN_NOTICE_PERIOD, DRAIN_REQUEST_TIMEOUT, epoch::InputEpoch, link::LinkError},
 };
@@ -83,6 +83,11 @@ impl Engine {
                 }
                 (EdgeFrame::Close, Some(key)) => {
                     self.remove_connection(key, Ending::ClosedByEdge, now)
+                }
+                (EdgeFrame::DrainConnection, Some(key)) => {
+                    self.update(key, now, |connection, _| {
+                        connection.update_established(Established::start_drain)
+                    })
                 }
                 (EdgeFrame::ClientEof, Some(key)) => {
                     self.update(key, now, |connection, _| connection.handle_client_eof())
