@@ -1,0 +1,87 @@
+//! Bounds the memory of stored pages with the CLOCK algorithm.
+//!
+//! The ring has every slot that names a stored page, whether or not that page is in memory. So it also
+//! lists all that this process can still read, which a collection must keep.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+
+use crate::{PageHash, ReadError};
+
+const MIN_PRUNED_LENGTH: usize = 1024;
+
+/// A slot of any key and value type.
+pub(crate) trait CacheSlot: Send + Sync {
+    fn get_hash(&self) -> Option<PageHash>;
+
+    fn load_into_cache(self: Arc<Self>) -> Result<(), ReadError>;
+
+    /// Frees the page unless it was read since the previous call.
+    fn evict_if_unused(&self);
+}
+
+#[derive(Default)]
+struct Ring {
+    slots: VecDeque<Weak<dyn CacheSlot>>,
+    /// The length at which the dropped slots are next removed.
+    pruned_length: usize,
+}
+
+pub(crate) struct Cache {
+    capacity: usize,
+    /// Estimated bytes of the stored pages that are in memory.
+    pub size: AtomicUsize,
+    /// Only threads that may block take it.
+    ring: Mutex<Ring>,
+}
+
+impl Cache {
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            size: AtomicUsize::new(0),
+            ring: Mutex::default(),
+        }
+    }
+
+    pub fn register_slots(&self, slots: impl IntoIterator<Item = Weak<dyn CacheSlot>>) {
+        let mut ring = self.ring.lock();
+        ring.slots.extend(slots);
+        if ring.slots.len() >= ring.pruned_length {
+            ring.slots.retain(|slot| slot.strong_count() > 0);
+            ring.pruned_length = MIN_PRUNED_LENGTH.max(2 * ring.slots.len());
+        }
+    }
+
+    /// Evicts pages until `added_size` more bytes fit, and counts them.
+    pub fn reserve_memory(&self, added_size: usize) {
+        let is_full = || self.size.load(Relaxed) + added_size > self.capacity;
+        if is_full() {
+            let mut ring = self.ring.lock();
+            for _ in 0..2 * ring.slots.len() {
+                let Some(weak_slot) = is_full().then(|| ring.slots.pop_front()).flatten() else {
+                    break;
+                };
+                if let Some(slot) = weak_slot.upgrade() {
+                    slot.evict_if_unused();
+                    ring.slots.push_back(weak_slot);
+                }
+            }
+        }
+        self.size.fetch_add(added_size, Relaxed);
+    }
+
+    /// A slot that is being decoded is not listed, but the slot of its parent is.
+    pub fn list_live_hashes(&self) -> Vec<PageHash> {
+        let ring = self.ring.lock();
+        let slots = ring.slots.iter().filter_map(Weak::upgrade);
+        slots.filter_map(|slot| slot.get_hash()).collect()
+    }
+}

@@ -1,0 +1,290 @@
+//! The SQLite table from a page's hash to its record.
+//!
+//! With a write-ahead log, a failed or slow write never affects a reader, and the process that a restart in
+//! place has replaced keeps reading (journal/catalog-on-disk.md).
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, config::DbConfig};
+
+use crate::PageHash;
+
+const FILE_NAME: &str = "pages.sqlite";
+/// Bounds the concurrent reads. Each connection takes two descriptors.
+const READER_COUNT: usize = 16;
+const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// `id` follows the order of insertion, so a parent's exceeds those of its children.
+const SCHEMA: &str = "
+    PRAGMA page_size = 8192;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA journal_size_limit = 4194304;
+    PRAGMA cache_size = -65536;
+    BEGIN;
+    CREATE TABLE IF NOT EXISTS pages (id INTEGER PRIMARY KEY, hash BLOB NOT NULL UNIQUE, record BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS counts AS SELECT 0 AS commits, 0 AS pages, 0 AS bytes, 0 AS live_pages;
+    COMMIT;";
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Counts {
+    pub page_count: u64,
+    pub byte_count: u64,
+    /// `page_count` after the last collection.
+    pub live_page_count: u64,
+}
+
+/// A row of the table, without its record.
+#[derive(Clone, Copy)]
+pub(crate) struct Row {
+    pub id: i64,
+    pub hash: PageHash,
+}
+
+#[derive(Default)]
+pub(crate) struct Writer {
+    connection: Option<Connection>,
+    is_closed: bool,
+}
+
+/// The directory is created by the first write.
+pub(crate) struct Database {
+    directory: PathBuf,
+    /// Holds a shared lock for as long as this process may read.
+    directory_handle: OnceLock<File>,
+    readers: [Mutex<Option<Connection>>; READER_COUNT],
+    writer: Mutex<Writer>,
+    pub counts: Mutex<Counts>,
+}
+
+/// Damage gives `InvalidData`.
+fn convert_error(error: rusqlite::Error) -> io::Error {
+    let kind = match error.sqlite_error_code() {
+        Some(ErrorCode::DiskFull) => io::ErrorKind::StorageFull,
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown) | None => {
+            io::ErrorKind::InvalidData
+        }
+        Some(ErrorCode::ConstraintViolation) => io::ErrorKind::InvalidData,
+        Some(_) => io::ErrorKind::Other,
+    };
+    io::Error::new(kind, error)
+}
+
+fn open_connection(directory: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
+    let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(directory.join(FILE_NAME), flags)?;
+    // The log and its index stay allocated, so that the database opens on a full disk.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    Ok(connection)
+}
+
+fn read_counts(connection: &Connection) -> rusqlite::Result<Counts> {
+    let query = "SELECT pages, bytes, live_pages FROM counts";
+    connection.query_row(query, [], |row| {
+        let get_count = |index| row.get(index).map(|count: i64| count.max(0) as u64);
+        Ok(Counts {
+            page_count: get_count(0)?,
+            byte_count: get_count(1)?,
+            live_page_count: get_count(2)?,
+        })
+    })
+}
+
+impl Database {
+    pub fn new(directory: PathBuf) -> Self {
+        Self {
+            directory,
+            directory_handle: OnceLock::new(),
+            readers: Default::default(),
+            writer: Mutex::default(),
+            counts: Mutex::default(),
+        }
+    }
+
+    fn lock_directory(&self) -> io::Result<&File> {
+        if let Some(handle) = self.directory_handle.get() {
+            return Ok(handle);
+        }
+        let handle = File::open(&self.directory)?;
+        handle.lock_shared()?;
+        Ok(self.directory_handle.get_or_init(|| handle))
+    }
+
+    /// Tells whether another process may read pages that this one does not know.
+    pub fn has_other_reader(&self) -> io::Result<bool> {
+        let handle = self.lock_directory()?;
+        let is_shared = handle.try_lock().is_err();
+        // A failed conversion also releases the shared lock.
+        handle.lock_shared()?;
+        Ok(is_shared)
+    }
+
+    /// Returns the default if the database has not been created.
+    fn run_query<T: Default>(
+        &self,
+        query: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+    ) -> io::Result<T> {
+        let idle_reader = self.readers.iter().find_map(Mutex::try_lock);
+        let mut reader = idle_reader.unwrap_or_else(|| {
+            let thread_hash = std::hash::BuildHasher::hash_one(
+                &rustc_hash::FxBuildHasher,
+                std::thread::current().id(),
+            );
+            self.readers[thread_hash as usize % READER_COUNT].lock()
+        });
+        let connection = match &mut *reader {
+            Some(connection) => connection,
+            None if !self.directory.join(FILE_NAME).try_exists()? => return Ok(T::default()),
+            None => {
+                self.lock_directory()?;
+                let connection = open_connection(&self.directory, OpenFlags::SQLITE_OPEN_READ_ONLY);
+                reader.insert(connection.map_err(convert_error)?)
+            }
+        };
+        query(connection).map_err(|error| {
+            // The connection's cache could keep what a faulty read has returned.
+            *reader = None;
+            convert_error(error)
+        })
+    }
+
+    pub fn load_counts(&self) -> io::Result<()> {
+        let counts = self.run_query(read_counts)?;
+        *self.counts.lock() = counts;
+        Ok(())
+    }
+
+    /// The caller verifies the record.
+    pub fn read_record(&self, hash: PageHash) -> io::Result<Option<Bytes>> {
+        self.run_query(|connection| {
+            let mut query = connection.prepare_cached("SELECT record FROM pages WHERE hash = ?")?;
+            let record = query.query_row([hash.0], |row| row.get::<_, Vec<u8>>(0));
+            Ok(record.optional()?.map(Bytes::from))
+        })
+    }
+
+    /// Makes the next reads go to the file again.
+    pub fn clear_read_caches(&self) {
+        for mut reader in self.readers.iter().filter_map(Mutex::try_lock) {
+            *reader = None;
+        }
+    }
+
+    pub fn contains_page(&self, hash: PageHash) -> io::Result<bool> {
+        self.run_query(|connection| {
+            (connection.prepare_cached("SELECT 1 FROM pages WHERE hash = ?")?).exists([hash.0])
+        })
+    }
+
+    /// Returns the first `max_count` rows in the order of their hashes. Reads only the index.
+    pub fn list_rows(&self, after: Option<PageHash>, max_count: u32) -> io::Result<Vec<Row>> {
+        self.run_query(|connection| {
+            let query = "SELECT id, hash FROM pages WHERE hash > ? ORDER BY hash LIMIT ?";
+            let after = after.as_ref().map_or(&[][..], |hash| &hash.0);
+            let mut query = connection.prepare_cached(query)?;
+            let rows = query.query_map((after, max_count), |row| {
+                let (id, hash) = (row.get(0)?, PageHash(row.get(1)?));
+                Ok(Row { id, hash })
+            })?;
+            rows.collect()
+        })
+    }
+
+    pub fn lock_writer(&self) -> MutexGuard<'_, Writer> {
+        self.writer.lock()
+    }
+
+    /// Waits for a running write, and refuses all later ones.
+    pub fn close_writer(&self) {
+        *self.writer.lock() = Writer {
+            connection: None,
+            is_closed: true,
+        };
+    }
+
+    fn open_writer(&self) -> io::Result<Connection> {
+        fs::create_dir_all(&self.directory)?;
+        let handle = self.lock_directory()?;
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
+        let connection = open_connection(&self.directory, flags).map_err(convert_error)?;
+        connection.execute_batch(SCHEMA).map_err(convert_error)?;
+        handle.sync_all()?;
+        File::open(self.directory.join(".."))?.sync_all()?;
+        Ok(connection)
+    }
+
+    /// Commits the changes of `write`, which returns by how many pages and bytes the table has grown.
+    /// Each commit syncs the log, so it also covers what a crashed process has left unsynced.
+    fn run_transaction(
+        &self,
+        writer: &mut Writer,
+        write: impl FnOnce(&Connection) -> rusqlite::Result<[i64; 2]>,
+    ) -> io::Result<()> {
+        let mut connection = match writer.connection.take() {
+            Some(connection) => connection,
+            None if writer.is_closed => return Err(io::Error::other("the page store is closed")),
+            None => self.open_writer()?,
+        };
+        let commit = || {
+            let transaction = connection.transaction()?;
+            let update = "UPDATE counts SET commits = commits + 1, pages = pages + ?, bytes = bytes + ?";
+            transaction.execute(update, write(&transaction)?)?;
+            let counts = read_counts(&transaction)?;
+            transaction.commit().map(|()| counts)
+        };
+        let counts = { commit }().map_err(convert_error)?;
+        (*self.counts.lock(), writer.connection) = (counts, Some(connection));
+        Ok(())
+    }
+
+    /// Also replaces damaged copies of the records.
+    pub fn write_records(&self, writer: &mut Writer, records: &[(PageHash, Bytes)]) -> io::Result<()> {
+        self.run_transaction(writer, |connection| {
+            let insertion = "INSERT OR IGNORE INTO pages (hash, record) VALUES (?, ?)";
+            let replacement = "UPDATE pages SET record = ?2 WHERE hash = ?1 AND record != ?2";
+            let (mut insertion, mut replacement) = (
+                connection.prepare_cached(insertion)?,
+                connection.prepare_cached(replacement)?,
+            );
+            let (mut page_count, mut byte_count) = (0, 0);
+            for (hash, record) in records {
+                if insertion.execute((hash.0, &record[..]))? == 0 {
+                    replacement.execute((hash.0, &record[..]))?;
+                } else {
+                    (page_count, byte_count) = (page_count + 1, byte_count + record.len() as i64);
+                }
+            }
+            Ok([page_count, byte_count])
+        })
+    }
+
+    pub fn delete_rows(&self, writer: &mut Writer, rows: impl Iterator<Item = Row>) -> io::Result<()> {
+        self.run_transaction(writer, |connection| {
+            let deletion = "DELETE FROM pages WHERE id = ? AND hash = ? RETURNING length(record)";
+            let mut deletion = connection.prepare_cached(deletion)?;
+            let (mut page_count, mut byte_count) = (0, 0);
+            for Row { id, hash } in rows {
+                let length = deletion.query_row((id, hash.0), |row| row.get::<_, i64>(0));
+                if let Some(length) = length.optional()? {
+                    (page_count, byte_count) = (page_count - 1, byte_count - length);
+                }
+            }
+            Ok([page_count, byte_count])
+        })
+    }
+
+    pub fn record_collection(&self) -> io::Result<()> {
+        self.run_transaction(&mut self.lock_writer(), |connection| {
+            (connection.execute("UPDATE counts SET live_pages = pages", [])).map(|_| [0, 0])
+        })
+    }
+}

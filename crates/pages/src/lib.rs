@@ -1,0 +1,28 @@
+//! Persistent ordered maps whose pages are on disk, behind a bounded cache.
+//!
+//! A [`PagedMap`] is a tree of immutable pages, each named by its hash. Any serde value may contain such
+//! maps, also within their values. [`PageStore::save_value`] stores its new pages and returns a small
+//! [`Manifest`], from which [`PageStore::load_value`] returns the value without reading any page.
+//!
+//! The methods of a map return no `Result`. A read that cannot proceed unwinds to [`catch_read_error`] or
+//! [`read_cached`], so that no caller can take an unreadable page for an absent key.
+
+mod cache;
+mod collection;
+mod database;
+mod encoding;
+mod interruption;
+mod link;
+mod map;
+mod record;
+mod store;
+#[cfg(test)]
+mod tests;
+mod transfer;
+
+pub use encoding::Manifest;
+pub use interruption::{CacheMiss, ReadError, catch_read_error, read_cached};
+pub use map::{Item, ItemPair, Iter, PageData, PagedMap};
+pub use record::PageHash;
+pub use store::{PageStore, PinnedManifest, StoreStatistics};
+pub use transfer::Export;

@@ -1,0 +1,252 @@
+//! The pages of one database, with its cache and its write buffer.
+//!
+//! A page is inserted after its children and deleted before them, so a store that has a page has all its
+//! descendants.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use indexmap::IndexMap;
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Manifest, PageHash, ReadError,
+    cache::Cache,
+    catch_read_error,
+    collection::Collector,
+    database::Database,
+    encoding::{Encoder, decode_record},
+    link::Link,
+    record::describe_invalid_data,
+};
+
+/// Bytes of records in one transaction.
+const MAX_TRANSACTION_LENGTH: usize = 32 << 20;
+const MEMORY_STORE_CACHE_SIZE: usize = 256 << 20;
+const MAX_UNREADABLE_COUNT: usize = 1024;
+
+/// The records that the database lacks, in the order of their insertion. They are readable, so that a
+/// disk that refuses writes stops no reader.
+#[derive(Default)]
+struct WriteBuffer {
+    records: IndexMap<PageHash, Bytes>,
+    length: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStatistics {
+    /// Estimated bytes of the pages in the cache.
+    pub cached_size: u64,
+    /// Bytes of the records in the database and the write buffer, including those not yet collected.
+    pub stored_size: u64,
+    /// Pages that were read from the database.
+    pub read_count: u64,
+    pub unreadable_count: u64,
+}
+
+/// Keeps the pages of a manifest from collection.
+pub struct PinnedManifest {
+    pub manifest: Manifest,
+    _roots: Vec<Link<(), ()>>,
+}
+
+pub struct PageStore {
+    /// Without it, every record stays in `buffer`.
+    pub(crate) database: Option<Database>,
+    pub(crate) cache: Cache,
+    pub(crate) collector: Collector,
+    buffer: Mutex<WriteBuffer>,
+    /// The pages whose last read has failed.
+    unreadable: Mutex<BTreeSet<PageHash>>,
+    read_count: AtomicU64,
+}
+
+impl PageStore {
+    fn new(database: Option<Database>, cache_size: usize) -> Arc<Self> {
+        Arc::new(Self {
+            database,
+            cache: Cache::new(cache_size),
+            collector: Collector::default(),
+            buffer: Mutex::default(),
+            unreadable: Mutex::default(),
+            read_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Does no I/O, and `directory` need not exist. Only one process may write to it at a time.
+    pub fn open(directory: PathBuf, cache_size: usize) -> Arc<Self> {
+        Self::new(Some(Database::new(directory)), cache_size)
+    }
+
+    pub fn create_in_memory() -> Arc<Self> {
+        Self::new(None, MEMORY_STORE_CACHE_SIZE)
+    }
+
+    /// Ends a collection, and refuses all later writes. Reads continue. Blocks.
+    pub fn close(&self) {
+        self.collector.cancel_permanently();
+        self.database.as_ref().map(Database::close_writer);
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let counts = self.database.as_ref().map(|database| *database.counts.lock());
+        StoreStatistics {
+            cached_size: self.cache.size.load(Relaxed) as u64,
+            stored_size: counts.unwrap_or_default().byte_count + self.buffer.lock().length as u64,
+            read_count: self.read_count.load(Relaxed),
+            unreadable_count: self.unreadable.lock().len() as u64,
+        }
+    }
+
+    /// Makes every page of `value` durable, and lets the cache evict the new ones. After an error, the
+    /// next call continues. Blocks.
+    pub fn save_value(self: &Arc<Self>, value: &impl Serialize) -> io::Result<PinnedManifest> {
+        let _guard = self.collector.defer_start();
+        self.flush_full_buffer()?;
+        let (manifest, _) =
+            catch_read_error(|| Encoder::new(self.clone(), None).encode_value(value))??;
+        self.flush_buffer(0)?;
+        self.pin_manifest(manifest)
+    }
+
+    /// This store must have the pages of `manifest`, and no collection may be about to delete them.
+    pub fn pin_manifest(self: &Arc<Self>, manifest: Manifest) -> io::Result<PinnedManifest> {
+        let roots = BTreeSet::from_iter(manifest.list_roots()?).into_iter();
+        let roots = Vec::from_iter(roots.map(|hash| Link::from_hash(hash, self.clone())));
+        self.cache.register_slots(roots.iter().map(Link::downgrade));
+        Ok(PinnedManifest {
+            manifest,
+            _roots: roots,
+        })
+    }
+
+    /// Fails unless this store has the roots of `manifest`, but reads no page. Blocks.
+    pub fn load_value<T: DeserializeOwned>(self: &Arc<Self>, manifest: &Manifest) -> io::Result<T> {
+        let _guard = self.collector.defer_start();
+        // The next commit reads them too.
+        let _ = self.database.as_ref().map(Database::load_counts);
+        for hash in BTreeSet::from_iter(manifest.list_roots()?) {
+            if !self.contains_page(hash)? {
+                return Err(describe_invalid_data(format_args!("page {hash:?} is missing")));
+            }
+        }
+        Ok(decode_record(&manifest.0, self)?.0)
+    }
+
+    pub(crate) fn contains_page(&self, hash: PageHash) -> io::Result<bool> {
+        let is_buffered = self.buffer.lock().records.contains_key(&hash);
+        match &self.database {
+            Some(database) if !is_buffered => database.contains_page(hash),
+            _ => Ok(is_buffered),
+        }
+    }
+
+    /// Returns the verified record of `hash`, or `None` if this store lacks it. Blocks.
+    pub fn find_record(&self, hash: PageHash) -> io::Result<Option<Bytes>> {
+        let buffered = self.buffer.lock().records.get(&hash).cloned();
+        let Some(database) = self.database.as_ref().filter(|_| buffered.is_none()) else {
+            return Ok(buffered);
+        };
+        self.read_count.fetch_add(1, Relaxed);
+        match database.read_record(hash)? {
+            Some(record) if PageHash::from_record(&record) != hash => {
+                database.clear_read_caches();
+                Err(describe_invalid_data("its content has another hash"))
+            }
+            record => Ok(record),
+        }
+    }
+
+    /// Like [`Self::find_record`], for a page that this store must have. A failure lists it for repair.
+    pub(crate) fn read_record(&self, hash: PageHash) -> Result<Bytes, ReadError> {
+        let record = (self.find_record(hash))
+            .and_then(|record| record.ok_or_else(|| describe_invalid_data("it is missing")));
+        record.map_err(|cause| {
+            let (error, mut unreadable) = (ReadError { hash, cause }, self.unreadable.lock());
+            if unreadable.len() < MAX_UNREADABLE_COUNT && unreadable.insert(hash) {
+                tracing::error!("{error}");
+            }
+            error
+        })
+    }
+
+    pub fn has_unreadable_pages(&self) -> bool {
+        !self.unreadable.lock().is_empty()
+    }
+
+    /// Reads the pages again whose last read has failed, and returns those that still fail. Blocks.
+    pub fn recheck_unreadable_pages(&self) -> Vec<PageHash> {
+        let mut hashes = Vec::from_iter(self.unreadable.lock().iter().copied());
+        hashes.retain(|hash| {
+            !(matches!(self.find_record(*hash), Ok(Some(_))) && self.unreadable.lock().remove(hash))
+        });
+        hashes
+    }
+
+    /// For when no reader needs them any more. The next failed read lists a page again.
+    pub fn forget_unreadable_pages(&self) {
+        self.unreadable.lock().clear();
+    }
+
+    /// Takes those of `records` that replace unreadable pages. They are readable even if the write
+    /// fails. Blocks.
+    pub fn repair_pages(&self, records: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
+        for record in records {
+            let hash = PageHash::from_record(&record);
+            if self.unreadable.lock().remove(&hash) {
+                self.insert_record(hash, record);
+            }
+        }
+        self.flush_buffer(0)
+    }
+
+    /// This store must have the record's children.
+    pub(crate) fn insert_record(&self, hash: PageHash, record: Bytes) {
+        self.collector.protect_page(hash);
+        let (length, mut buffer) = (record.len(), self.buffer.lock());
+        if buffer.records.insert(hash, record).is_none() {
+            buffer.length += length;
+        }
+    }
+
+    pub(crate) fn flush_full_buffer(&self) -> io::Result<()> {
+        if self.buffer.lock().length < MAX_TRANSACTION_LENGTH {
+            return Ok(());
+        }
+        self.flush_buffer(MAX_TRANSACTION_LENGTH - 1)
+    }
+
+    /// Commits at least once, and until at most `max_length` bytes are left in the write buffer.
+    pub(crate) fn flush_buffer(&self, max_length: usize) -> io::Result<()> {
+        let Some(database) = &self.database else {
+            return Ok(());
+        };
+        let mut writer = database.lock_writer();
+        loop {
+            let (mut records, mut length) = (Vec::new(), 0);
+            for (hash, record) in &self.buffer.lock().records {
+                records.push((*hash, record.clone()));
+                length += record.len();
+                if length >= MAX_TRANSACTION_LENGTH {
+                    break;
+                }
+            }
+            database.write_records(&mut writer, &records)?;
+            let mut buffer = self.buffer.lock();
+            buffer.records.drain(..records.len());
+            buffer.length -= length;
+            if buffer.length <= max_length {
+                return Ok(());
+            }
+        }
+    }
+}
