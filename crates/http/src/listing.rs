@@ -104,7 +104,7 @@ impl ListingBody {
         let mut date = (None, String::new());
         let mut step_count = 0;
         for child in self.listing.iter_after(previous_name) {
-            if let Some(entry) = child.entry {
+            if let Some(entry) = child.get_entry() {
                 if date.0 != Some(entry.last_modified) {
                     date = (Some(entry.last_modified), format_date(entry.last_modified));
                 }
@@ -112,7 +112,7 @@ impl ListingBody {
             }
             step_count += child.step_count;
             if output.len() >= Self::SLICE_LENGTH || step_count >= Self::SLICE_STEP_COUNT {
-                return Cursor::After(child.name.to_vec());
+                return Cursor::After(child.get_name().to_vec());
             }
         }
         output.push_str("</pre><hr></body>\n</html>\n");

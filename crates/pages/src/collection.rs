@@ -123,7 +123,8 @@ impl PageStore {
                 break;
             };
             last_hash = Some(last_row.hash);
-            garbage.extend((rows.into_iter()).filter(|row| !marked.contains(&row.hash.get_prefix())));
+            garbage
+                .extend((rows.into_iter()).filter(|row| !marked.contains(&row.hash.get_prefix())));
         }
         drop(marked);
         garbage.sort_unstable_by_key(|row| Reverse(row.id));

@@ -236,7 +236,8 @@ impl Database {
         };
         let commit = || {
             let transaction = connection.transaction()?;
-            let update = "UPDATE counts SET commits = commits + 1, pages = pages + ?, bytes = bytes + ?";
+            let update =
+                "UPDATE counts SET commits = commits + 1, pages = pages + ?, bytes = bytes + ?";
             transaction.execute(update, write(&transaction)?)?;
             let counts = read_counts(&transaction)?;
             transaction.commit().map(|()| counts)
@@ -247,7 +248,11 @@ impl Database {
     }
 
     /// Also replaces damaged copies of the records.
-    pub fn write_records(&self, writer: &mut Writer, records: &[(PageHash, Bytes)]) -> io::Result<()> {
+    pub fn write_records(
+        &self,
+        writer: &mut Writer,
+        records: &[(PageHash, Bytes)],
+    ) -> io::Result<()> {
         self.run_transaction(writer, |connection| {
             let insertion = "INSERT OR IGNORE INTO pages (hash, record) VALUES (?, ?)";
             let replacement = "UPDATE pages SET record = ?2 WHERE hash = ?1 AND record != ?2";
@@ -267,7 +272,11 @@ impl Database {
         })
     }
 
-    pub fn delete_rows(&self, writer: &mut Writer, rows: impl Iterator<Item = Row>) -> io::Result<()> {
+    pub fn delete_rows(
+        &self,
+        writer: &mut Writer,
+        rows: impl Iterator<Item = Row>,
+    ) -> io::Result<()> {
         self.run_transaction(writer, |connection| {
             let deletion = "DELETE FROM pages WHERE id = ? AND hash = ? RETURNING length(record)";
             let mut deletion = connection.prepare_cached(deletion)?;

@@ -107,7 +107,10 @@ impl Encoder {
         let (payload, mut encoder) = run_in_context(&ENCODER, self, || postcard::to_vec(value));
         let payload =
             payload.map_err(|error| (encoder.error.take()).unwrap_or(io::Error::other(error)))?;
-        Ok((Manifest(encode_record(&encoder.children, &payload)), encoder))
+        Ok((
+            Manifest(encode_record(&encoder.children, &payload)),
+            encoder,
+        ))
     }
 
     /// Adds `link` to the children, unless its page has to be encoded. Returns whether it has.
@@ -138,7 +141,10 @@ impl<K: PageData, V: PageData> Link<K, V> {
             return Ok(None);
         }
         let (start, parent_size) = use_context(&ENCODER, |encoder| {
-            (encoder.children.len(), std::mem::take(&mut encoder.memory_size))
+            (
+                encoder.children.len(),
+                std::mem::take(&mut encoder.memory_size),
+            )
         })?;
         let page = self.get_page();
         let payload = grow_stack(|| postcard::to_vec(&*page)).map_err(io::Error::other)?;
@@ -165,8 +171,9 @@ impl<K: PageData, V: PageData> Link<K, V> {
     fn decode_page(inline_payload: Option<&[u8]>) -> io::Result<Self> {
         let Some(payload) = inline_payload else {
             return use_context(&DECODER, |decoder| {
-                let hash = (decoder.children.next())
-                    .ok_or_else(|| describe_invalid_data("a record has more links than children"))?;
+                let hash = (decoder.children.next()).ok_or_else(|| {
+                    describe_invalid_data("a record has more links than children")
+                })?;
                 let link = Self::from_hash(hash, decoder.store.clone());
                 decoder.slots.push(link.downgrade());
                 decoder.memory_size += Self::MEMORY_SIZE;

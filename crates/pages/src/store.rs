@@ -98,7 +98,10 @@ impl PageStore {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        let counts = self.database.as_ref().map(|database| *database.counts.lock());
+        let counts = self
+            .database
+            .as_ref()
+            .map(|database| *database.counts.lock());
         StoreStatistics {
             cached_size: self.cache.size.load(Relaxed) as u64,
             stored_size: counts.unwrap_or_default().byte_count + self.buffer.lock().length as u64,
@@ -136,7 +139,9 @@ impl PageStore {
         let _ = self.database.as_ref().map(Database::load_counts);
         for hash in BTreeSet::from_iter(manifest.list_roots()?) {
             if !self.contains_page(hash)? {
-                return Err(describe_invalid_data(format_args!("page {hash:?} is missing")));
+                return Err(describe_invalid_data(format_args!(
+                    "page {hash:?} is missing"
+                )));
             }
         }
         Ok(decode_record(&manifest.0, self)?.0)

@@ -83,7 +83,11 @@ fn matches_btree_map_across_saves_restarts_and_collections() {
         assert_eq!(list_items(&map), expected);
         let start = random.random_range(0..5000);
         let expected_keys = expected.range(start + 1..).map(|item| *item.0);
-        assert!(map.iter_after(&start).map(|item| *item.key()).eq(expected_keys));
+        assert!(
+            map.iter_after(&start)
+                .map(|item| *item.key())
+                .eq(expected_keys)
+        );
         for pair in previous.zip_unshared(&map) {
             let (key, old, new) = pair.as_parts();
             assert_eq!(patched.remove(key).as_ref(), old);
@@ -91,7 +95,10 @@ fn matches_btree_map_across_saves_restarts_and_collections() {
         }
         assert_eq!(patched, expected);
         let rebuilt = Map::from_iter(expected.clone().into_iter().rev());
-        assert!(encode_stream(&map) == encode_stream(&rebuilt), "round {round}");
+        assert!(
+            encode_stream(&map) == encode_stream(&rebuilt),
+            "round {round}"
+        );
     }
 }
 
@@ -106,7 +113,10 @@ fn keys_without_boundaries_give_bounded_pages() {
         changed.insert(removed[0], String::new());
         assert!(map.zip_unshared(&changed).count() <= MAX_PAGE_LENGTH);
         removed.iter().for_each(|key| map.remove(key));
-        assert!(map.iter().all(|item| item.key() > &removed[removed.len() - 1]));
+        assert!(
+            map.iter()
+                .all(|item| item.key() > &removed[removed.len() - 1])
+        );
     }
     assert!(map.is_empty());
 }
@@ -154,14 +164,21 @@ fn cache_is_bounded_and_a_miss_does_not_block() {
 fn damaged_page_is_an_error_until_it_is_repaired() {
     let directory = tempfile::tempdir().unwrap();
     let original = create_map(2000, 0);
-    let manifest = open_store(directory.path()).save_value(&create_map(2000, 0)).unwrap().manifest;
+    let manifest = open_store(directory.path())
+        .save_value(&create_map(2000, 0))
+        .unwrap()
+        .manifest;
     // Moves the records from the write-ahead log, whose own checksums would reject the change.
     let path = directory.path().join("pages/pages.sqlite");
     let connection = rusqlite::Connection::open(&path).unwrap();
-    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    connection
+        .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")
+        .unwrap();
     drop(connection);
     let (content, value) = (fs::read(&path).unwrap(), create_value(1000, 0));
-    let offset = content.windows(value.len()).rposition(|bytes| bytes == value.as_bytes());
+    let offset = content
+        .windows(value.len())
+        .rposition(|bytes| bytes == value.as_bytes());
     let file = fs::File::options().write(true).open(&path).unwrap();
     file.write_all_at(b"V", offset.unwrap() as u64).unwrap();
 
@@ -169,17 +186,26 @@ fn damaged_page_is_an_error_until_it_is_repaired() {
     assert!(catch_read_error(|| map.get(&1000)).is_err());
     assert!(catch_read_error(|| map.iter().count()).is_err());
     assert!(map.get(&0).is_some());
-    let (export, hashes) = (Export::new(original.clone()).unwrap(), store.recheck_unreadable_pages());
+    let (export, hashes) = (
+        Export::new(original.clone()).unwrap(),
+        store.recheck_unreadable_pages(),
+    );
     assert_eq!(hashes.len(), 1);
     store.repair_pages(export.find_record(hashes[0])).unwrap();
     assert!(!store.has_unreadable_pages());
-    assert_eq!(list_items(&reopen_map(directory.path(), &manifest).1), list_items(&original));
+    assert_eq!(
+        list_items(&reopen_map(directory.path(), &manifest).1),
+        list_items(&original)
+    );
 }
 
 #[test]
 fn manifest_without_its_database_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    let manifest = open_store(directory.path()).save_value(&create_map(2000, 0)).unwrap().manifest;
+    let manifest = open_store(directory.path())
+        .save_value(&create_map(2000, 0))
+        .unwrap()
+        .manifest;
     fs::remove_dir_all(directory.path().join("pages")).unwrap();
     let result = open_store(directory.path()).load_value::<Map>(&manifest);
     assert_eq!(result.err().unwrap().kind(), io::ErrorKind::InvalidData);
@@ -192,7 +218,9 @@ fn pull_map(store: &Arc<PageStore>, map: &Map, max_reply_count: usize) -> (io::R
         reply_count += 1;
         let records = export.read_records(&hashes[..hashes.len().min(10)])?;
         page_count += records.len();
-        (reply_count <= max_reply_count).then_some(records).ok_or(io::ErrorKind::TimedOut.into())
+        (reply_count <= max_reply_count)
+            .then_some(records)
+            .ok_or(io::ErrorKind::TimedOut.into())
     });
     (result, page_count)
 }
@@ -205,10 +233,16 @@ fn pull_requests_only_missing_pages() {
     assert!(pull_map(&store, &map, 50).0.is_err());
     let (copy, resumed_count) = pull_map(&store, &map, usize::MAX);
     assert_eq!(list_items(&copy.unwrap()), list_items(&map));
-    assert!(resumed_count < total_count - 300, "{resumed_count} of {total_count}");
+    assert!(
+        resumed_count < total_count - 300,
+        "{resumed_count} of {total_count}"
+    );
     map.insert(777, String::new());
     let (copy, changed_count) = pull_map(&store, &map, usize::MAX);
-    assert_eq!((list_items(&copy.unwrap()), changed_count), (list_items(&map), 3));
+    assert_eq!(
+        (list_items(&copy.unwrap()), changed_count),
+        (list_items(&map), 3)
+    );
 }
 
 #[test]
@@ -216,7 +250,11 @@ fn pull_refuses_a_wrong_record() {
     let export = Export::new(create_map(2000, 0)).unwrap();
     let store = PageStore::create_in_memory();
     for reply in [vec![], vec![vec![0, 1, 2].into()]] {
-        assert!(store.pull_value::<Map>(export.get_manifest(), |_| Ok(reply.clone())).is_err());
+        assert!(
+            store
+                .pull_value::<Map>(export.get_manifest(), |_| Ok(reply.clone()))
+                .is_err()
+        );
     }
 }
 
@@ -228,7 +266,9 @@ fn unwritable_store_keeps_serving_and_saves_later() {
     fs::write(&parent, "").unwrap();
     let (store, map) = (open_store(&parent), create_map(5000, 0));
     assert!(store.save_value(&map).is_err());
-    let copy = pull_map(&store, &create_map(5000, 1), usize::MAX).0.unwrap();
+    let copy = pull_map(&store, &create_map(5000, 1), usize::MAX)
+        .0
+        .unwrap();
     assert_eq!(list_items(&copy), list_items(&create_map(5000, 1)));
     assert_eq!(list_items(&map), list_items(&create_map(5000, 0)));
     fs::remove_file(&parent).unwrap();
@@ -248,8 +288,14 @@ fn collection_keeps_what_any_map_or_process_can_read() {
     let manifest = store.save_value(&dropped).unwrap().manifest;
     let other_process = reopen_map(directory.path(), &manifest);
     drop(dropped);
-    assert_eq!(store.collect_garbage().unwrap_err().kind(), io::ErrorKind::Interrupted);
-    assert_eq!(list_items(&other_process.1), list_items(&create_map(5000, 1)));
+    assert_eq!(
+        store.collect_garbage().unwrap_err().kind(),
+        io::ErrorKind::Interrupted
+    );
+    assert_eq!(
+        list_items(&other_process.1),
+        list_items(&create_map(5000, 1))
+    );
     drop(other_process);
     // Only an iterator refers to the pages.
     let iterator = held.iter();

@@ -81,7 +81,10 @@ impl Export {
     /// Answers a request of [`PageStore::pull_value`]. Blocks.
     pub fn read_records(&self, hashes: &[PageHash]) -> io::Result<Vec<Bytes>> {
         let (mut records, mut length) = (Vec::new(), 0);
-        while let Some(hash) = hashes.get(records.len()).filter(|_| length < MAX_REPLY_LENGTH) {
+        while let Some(hash) = hashes
+            .get(records.len())
+            .filter(|_| length < MAX_REPLY_LENGTH)
+        {
             let record = self.read_record(*hash)?;
             length += record.len();
             records.push(record);
@@ -122,7 +125,9 @@ impl PageStore {
             }
             for hash in split_record(&record)?.0 {
                 if !store.contains_page(hash)? {
-                    return Err(describe_invalid_data(format_args!("page {hash:?} is missing")));
+                    return Err(describe_invalid_data(format_args!(
+                        "page {hash:?} is missing"
+                    )));
                 }
             }
             store.insert_record(PageHash::from_record(&record), record);
@@ -160,17 +165,20 @@ impl PageStore {
         fetch: &mut dyn FnMut(&[PageHash]) -> io::Result<Vec<Bytes>>,
     ) -> io::Result<()> {
         let (mut listed, mut request) = (FxHashSet::default(), Vec::new());
-        let mut missing = (hashes.into_iter())
-            .filter(|hash| listed.insert(*hash) && !self.can_reuse_page(*hash));
+        let mut missing =
+            (hashes.into_iter()).filter(|hash| listed.insert(*hash) && !self.can_reuse_page(*hash));
         loop {
             request.extend(missing.by_ref().take(MAX_REQUEST_LENGTH - request.len()));
             if request.is_empty() {
                 return Ok(());
             }
             let records = fetch(&request)?;
-            let received = Vec::from_iter(records.iter().map(|record| PageHash::from_record(record)));
+            let received =
+                Vec::from_iter(records.iter().map(|record| PageHash::from_record(record)));
             if received.is_empty() || !request.starts_with(&received) {
-                return Err(describe_invalid_data("the reply has other pages than the request"));
+                return Err(describe_invalid_data(
+                    "the reply has other pages than the request",
+                ));
             }
             let mut children = Vec::new();
             for record in &records {

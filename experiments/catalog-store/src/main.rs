@@ -76,8 +76,9 @@ impl Store {
             Self::Sqlite(connection) => {
                 let transaction = connection.transaction()?;
                 for key in keys {
-                    (transaction.prepare_cached("INSERT INTO pages (hash, bytes) VALUES (?, ?)")?)
-                        .execute((key, create_page(&key)))?;
+                    (transaction
+                        .prepare_cached("INSERT INTO pages (hash, bytes) VALUES (?, ?)")?)
+                    .execute((key, create_page(&key)))?;
                 }
                 transaction.commit()?;
             }
@@ -102,7 +103,9 @@ impl Store {
 
 fn read_io_counter(name: &str) -> u64 {
     let text = fs::read_to_string("/proc/self/io").unwrap();
-    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
+    let value = text
+        .lines()
+        .find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
     value.unwrap().parse().unwrap()
 }
 
@@ -110,9 +113,15 @@ fn measure(label: &str, count: u64, run: impl FnOnce() -> Result<()>) -> Result<
     let names = ["write_bytes", "read_bytes", "syscr"];
     let (start, before) = (Instant::now(), names.map(read_io_counter));
     run()?;
-    print!("{label}: {:.1} us", start.elapsed().as_secs_f64() * 1e6 / count as f64);
+    print!(
+        "{label}: {:.1} us",
+        start.elapsed().as_secs_f64() * 1e6 / count as f64
+    );
     for (name, before) in names.into_iter().zip(before) {
-        print!(", {name} {:.1}", (read_io_counter(name) - before) as f64 / count as f64);
+        print!(
+            ", {name} {:.1}",
+            (read_io_counter(name) - before) as f64 / count as f64
+        );
     }
     println!();
     Ok(())
@@ -139,18 +148,28 @@ fn main() -> Result<()> {
         let mut store = Store::open(name, directory)?;
         for (label, range, batch_length) in [
             ("bulk write, per page", 0..count, 10_000),
-            ("checkpoints of 2,000 pages, per page", count..count + 40_000, 2_000),
+            (
+                "checkpoints of 2,000 pages, per page",
+                count..count + 40_000,
+                2_000,
+            ),
         ] {
             measure(label, range.end - range.start, || {
-                (range.step_by(batch_length as usize))
-                    .try_for_each(|start| store.write_durably((start..start + batch_length).map(create_key)))
+                (range.step_by(batch_length as usize)).try_for_each(|start| {
+                    store.write_durably((start..start + batch_length).map(create_key))
+                })
             })?;
         }
         std::process::exit(0);
     }
-    println!("size per page: {}", evict_files(directory)? / (count + 40_000));
+    println!(
+        "size per page: {}",
+        evict_files(directory)? / (count + 40_000)
+    );
     let mut store = None;
-    measure("open after a crash", 1, || Store::open(name, directory).map(|opened| store = Some(opened)))?;
+    measure("open after a crash", 1, || {
+        Store::open(name, directory).map(|opened| store = Some(opened))
+    })?;
     let store = store.unwrap();
     let read_pages = |start: u64, length: u64| {
         (start..start + length).try_for_each(|index| {
@@ -162,5 +181,7 @@ fn main() -> Result<()> {
     measure("first reads", 10_000, || read_pages(0, 10_000))?;
     measure("later cold reads", 10_000, || read_pages(10_000, 10_000))?;
     read_pages(20_000, 60_000)?;
-    measure("reads from the page cache", 80_000, || read_pages(0, 80_000))
+    measure("reads from the page cache", 80_000, || {
+        read_pages(0, 80_000)
+    })
 }

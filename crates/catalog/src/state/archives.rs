@@ -99,7 +99,7 @@ impl Archives {
         own.copy_subtree(prefix, tree);
         let is_empty_parent = |node: &Node| {
             node.get_expiry().is_none()
-                && (node.as_directory()).is_some_and(|directory| directory.children.len() == 0)
+                && (node.as_directory()).is_some_and(|directory| directory.children.is_empty())
         };
         for nested in self.iter_within(prefix).filter(|nested| *nested != prefix) {
             if !own.is_directory(nested) {
@@ -113,7 +113,7 @@ impl Archives {
             {
                 if !root
                     .get_node(parent.as_bytes())
-                    .is_some_and(is_empty_parent)
+                    .is_some_and(|node| is_empty_parent(&node))
                 {
                     break;
                 }
@@ -139,14 +139,17 @@ impl Archives {
         changed: &mut BTreeSet<CatalogPath>,
     ) {
         // An empty directory is content, but one that only leads to archives is not.
-        let is_empty = |directory: &Directory| directory.children.iter().next().is_none();
+        let is_empty = |directory: &Directory| directory.children.is_empty();
         let mut is_owner_changed = is_empty(old) != is_empty(new);
-        for (name, old_node, new_node) in old.children.zip_unshared(&new.children) {
+        for pair in old.children.zip_unshared(&new.children) {
+            let (name, old_node, new_node) = pair.as_parts();
             let nodes = [old_node, new_node];
             let has_same_entry = old_node.map(Node::to_entry) == new_node.map(Node::to_entry);
             let directories = nodes.map(|node| node.and_then(Node::as_directory));
             let is_unchanged = match directories {
-                [Some(old), Some(new)] => has_same_entry && Arc::ptr_eq(old, new),
+                [Some(old), Some(new)] => {
+                    has_same_entry && old.children.has_same_root(&new.children)
+                }
                 _ => has_same_entry,
             };
             let Some(child) = (!is_unchanged).then(|| path.join(name).ok()).flatten() else {

@@ -2,6 +2,7 @@
 
 use std::{ops::ControlFlow, rc::Rc, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -26,7 +27,7 @@ const DATE_BITS: u32 = 40;
 pub(super) type SymlinkTargets = Arc<SortedMap<Box<[u8]>, ()>>;
 
 /// The last file or directory that was removed from a path or replaced there.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct FormerContent {
     pub fingerprint: u64,
     /// The low [`DATE_BITS`] hold the date and the others the first epoch, because records are never pruned.
@@ -149,7 +150,7 @@ fn hash_path(path: &[u8]) -> u64 {
 
 impl Site {
     pub fn get_former_content(&self, path: &CatalogPath) -> Option<FormerContent> {
-        (self.former_contents.get(hash_path(path.as_bytes()))).copied()
+        self.former_contents.get(hash_path(path.as_bytes()))
     }
 
     /// Tells whether `path` or one of its parents has ever been a symlink.
@@ -181,7 +182,7 @@ impl Site {
         if !was_transparent || has_other_history() {
             return false;
         }
-        match self.tree.0.get_node(path.as_bytes()).cloned() {
+        match self.tree.0.copy_node(path.as_bytes()) {
             Some(mut node) if node.is_symlink() => {
                 node.set_transparent();
                 Arc::make_mut(&mut self.tree.0).set_node(path.as_bytes(), Some(node), 0);
@@ -246,7 +247,7 @@ impl Site {
     /// Returns whether `path` had no record.
     fn record_former_content(&mut self, path: &[u8], mut content: FormerContent) -> bool {
         let path_hash = hash_path(path);
-        let earlier = self.former_contents.get(path_hash).copied();
+        let earlier = self.former_contents.get(path_hash);
         if let Some(earlier) = earlier {
             if earlier.fingerprint != content.fingerprint {
                 content.fingerprint |= SEVERAL_CONTENTS;
@@ -349,7 +350,7 @@ impl Site {
                 .filter(|node| self.find_epoch(node.created) < query.end_epoch);
             let former = (self.former_contents.get(hash_path(&path)))
                 .filter(|former| former.get_first_epoch() < query.end_epoch);
-            if is_match(&path, node, former) {
+            if is_match(&path, node.as_deref(), former.as_ref()) {
                 return assume_match(step_count, walks.len());
             }
         }

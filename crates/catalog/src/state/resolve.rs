@@ -15,7 +15,7 @@ use splitkey_store::BlobRef;
 use super::{
     path::{push_component, split_path},
     site::Site,
-    tree::{Directory, Kind, Node},
+    tree::{Child, Directory, Kind, Node},
 };
 
 /// Symlinks followed in one resolution, as on Linux.
@@ -64,12 +64,24 @@ pub struct ListingEntry<'a> {
 }
 
 /// A child of a listed directory.
-pub struct ListingChild<'a> {
-    pub name: &'a [u8],
-    /// `None` for a dangling symlink and for a file that is taken down.
-    pub entry: Option<ListingEntry<'a>>,
+pub struct ListingChild {
+    node: Child,
+    /// Without its name, which is in `node`.
+    entry: Option<ListingEntry<'static>>,
     /// The components that were followed to resolve it, and at least 1.
     pub step_count: usize,
+}
+
+impl ListingChild {
+    pub fn get_name(&self) -> &[u8] {
+        self.node.key()
+    }
+
+    /// Returns `None` for a dangling symlink and for a file that is taken down.
+    pub fn get_entry(&self) -> Option<ListingEntry<'_>> {
+        let name = self.get_name();
+        self.entry.map(|entry| ListingEntry { name, ..entry })
+    }
 }
 
 /// The part of a walk from its first symlink that is not transparent.
@@ -90,8 +102,8 @@ pub(super) struct Detour {
 pub(super) struct Walk<'a> {
     site: &'a Site,
     /// From below the root to the current directory.
-    directories: SmallVec<[(&'a [u8], &'a Arc<Directory>); 8]>,
-    pub file: Option<(&'a BlobRef, &'a Node)>,
+    directories: SmallVec<[Child; 8]>,
+    file: Option<Child>,
     pub changed_at: u64,
     pub symlink_count: usize,
     pub detour: Option<Detour>,
@@ -113,9 +125,18 @@ impl<'a> Walk<'a> {
     }
 
     /// Returns the last directory that the walk entered.
-    pub fn get_directory(&self) -> &'a Arc<Directory> {
-        let last = self.directories.last();
-        last.map_or(&self.site.tree.0, |(_, directory)| directory)
+    pub fn get_directory(&self) -> &Arc<Directory> {
+        let last = self.directories.last().and_then(|node| node.as_directory());
+        last.unwrap_or(&self.site.tree.0)
+    }
+
+    /// Returns the file at which the walk has ended.
+    pub fn get_file(&self) -> Option<(&BlobRef, &Node)> {
+        let node = self.file.as_deref()?;
+        match &node.kind {
+            Kind::File(blob, ..) => Some((blob, node)),
+            Kind::Symlink(..) | Kind::Directory(..) => None,
+        }
     }
 
     /// Returns `None` if `path` is absent, loops or leaves the tree.
@@ -150,14 +171,14 @@ impl<'a> Walk<'a> {
                 self.directories.pop()?;
                 continue;
             }
-            let (name, node) = self.get_directory().children.get_item(name)?;
+            let node = self.get_directory().children.get(name)?;
             self.changed_at = self.changed_at.max(node.created);
             if let Some(detour) = &mut self.detour {
                 detour.changed_at = detour.changed_at.max(node.created);
             }
             match &node.kind {
-                Kind::File(blob, ..) => self.file = Some((blob, node)),
-                Kind::Directory(directory, _) => self.directories.push((name, directory)),
+                Kind::File(..) => self.file = Some(node),
+                Kind::Directory(..) => self.directories.push(node),
                 Kind::Symlink(target, ..) => {
                     self.symlink_count += 1;
                     if self.symlink_count > MAX_SYMLINK_COUNT || target.starts_with(b"/") {
@@ -169,7 +190,7 @@ impl<'a> Walk<'a> {
                     match &mut self.detour {
                         Some(detour) => detour.has_nested_symlink |= depth <= detour.suffix_depth,
                         None if node.is_transparent() => {}
-                        None => self.begin_detour(name, node, depth),
+                        None => self.begin_detour(name, &node, depth),
                     }
                     self.follow_components(target, depth + 1)?;
                 }
@@ -180,8 +201,8 @@ impl<'a> Walk<'a> {
 
     fn begin_detour(&mut self, name: &[u8], symlink: &Node, depth: usize) {
         let mut symlink_path = SmallVec::new();
-        for (parent_name, _) in &self.directories {
-            symlink_path.extend_from_slice(parent_name);
+        for parent in &self.directories {
+            symlink_path.extend_from_slice(parent.key());
             symlink_path.push(b'/');
         }
         symlink_path.extend_from_slice(name);
@@ -209,7 +230,7 @@ impl Site {
     pub fn resolve(self: &Arc<Self>, path: &[u8]) -> Option<Resolution> {
         let mut step_count = MAX_REQUEST_STEP_COUNT;
         let walk = Walk::start(self).follow_limited_path(path, &mut step_count)?;
-        if let Some((blob, node)) = walk.file {
+        if let Some((blob, node)) = walk.get_file() {
             let immutable = walk.symlink_count == 0
                 && self.is_immutable(path.strip_prefix(b"/").unwrap_or(path));
             let file = ResolvedFile {
@@ -248,7 +269,7 @@ impl Listing {
     pub fn iter_after<'a>(
         &'a self,
         after: Option<&[u8]>,
-    ) -> impl Iterator<Item = ListingChild<'a>> + use<'a> {
+    ) -> impl Iterator<Item = ListingChild> + use<'a> {
         let site = &*self.site;
         let parent = Walk::start(site).follow_path(&self.path).map(|mut walk| {
             // A symlink from catalog format 1 has no records, and lists its target's own dates.
@@ -259,32 +280,32 @@ impl Listing {
         });
         let has_own_dates = parent.as_ref().is_some_and(|walk| site.has_own_dates(walk));
         let children = (self.directory.children).iter_after(after.unwrap_or_default());
-        let resolve_child = move |name: &'a [u8], node: &'a Node, step_count: &mut usize| {
+        let resolve_child = move |node: &Child, step_count: &mut usize| {
             let parent = parent.as_ref()?;
             let (blob, date) = match &node.kind {
-                Kind::File(blob, ..) if has_own_dates => (Some(blob), node.get_file_date()),
+                Kind::File(blob, ..) if has_own_dates => (Some(*blob), node.get_file_date()),
                 Kind::Directory(directory, _) => (None, directory.modified),
                 Kind::File(..) | Kind::Symlink(..) => {
-                    let walk = parent.clone().follow_limited_path(name, step_count)?;
-                    match walk.file {
-                        Some((blob, file)) => (Some(blob), walk.get_file_date(file)),
+                    let walk = parent.clone().follow_limited_path(node.key(), step_count)?;
+                    match walk.get_file() {
+                        Some((blob, file)) => (Some(*blob), walk.get_file_date(file)),
                         None => (None, walk.changed_at.max(walk.get_directory().modified)),
                     }
                 }
             };
             let entry = ListingEntry {
-                name,
+                name: &[],
                 size: blob.map(|blob| blob.size),
                 last_modified: date.max(site.get_min_file_date()),
             };
-            (blob.is_none_or(|blob| !site.takedowns.contains(blob))).then_some(entry)
+            (blob.is_none_or(|blob| !site.takedowns.contains(&blob))).then_some(entry)
         };
-        children.map(move |(name, node)| {
+        children.map(move |node| {
             let mut remaining_count = MAX_REQUEST_STEP_COUNT;
             ListingChild {
-                name,
-                entry: resolve_child(name, node, &mut remaining_count),
+                entry: resolve_child(&node, &mut remaining_count),
                 step_count: (MAX_REQUEST_STEP_COUNT - remaining_count).max(1),
+                node,
             }
         })
     }

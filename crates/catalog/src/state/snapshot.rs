@@ -58,7 +58,7 @@ impl StoredNode {
         node.decode_date(self.date);
         node.sha256 = self.sha256.unwrap_or_default();
         if let Kind::Directory(directory, _) = &mut node.kind {
-            if let Some(existing) = tree.0.get_node(path).and_then(Node::as_directory) {
+            if let Some(existing) = tree.0.get_subdirectory(path) {
                 *directory = existing.clone();
             }
             Arc::make_mut(directory).modified =

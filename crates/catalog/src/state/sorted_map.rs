@@ -80,16 +80,6 @@ impl<K: Ord + Clone, V: Clone> SortedMap<K, V> {
         position.ok().map(|index| &self.chunks[chunk_index][index])
     }
 
-    /// Calls `update` on each value that `is_selected`, and copies only the chunks that have one.
-    pub fn update_values(&mut self, is_selected: impl Fn(&V) -> bool, update: impl Fn(&mut V)) {
-        for chunk in &mut self.chunks {
-            if chunk.iter().any(|(_, value)| is_selected(value)) {
-                let values = Arc::make_mut(chunk).iter_mut().map(|(_, value)| value);
-                values.filter(|value| is_selected(value)).for_each(&update);
-            }
-        }
-    }
-
     /// Combines two maps that were derived from `base` by insertions at disjoint keys. The cost
     /// follows the one with fewer insertions.
     pub fn merge(base: &Self, left: Arc<Self>, right: Arc<Self>) -> Arc<Self>

@@ -120,7 +120,8 @@ impl Site {
         // Files come first, because the defaults of symlinks depend on their dates.
         for path in changed_paths {
             let node = self.tree.0.get_node(path.as_bytes());
-            let (is_present, is_symlink) = (node.is_some(), node.is_some_and(Node::is_symlink));
+            let (is_present, is_symlink) =
+                (node.is_some(), node.is_some_and(|node| node.is_symlink()));
             if is_symlink && (limits.is_none() || tracked_count < MAX_PREFIX_COUNT) {
                 tracked_count += 1;
                 Arc::make_mut(&mut self.symlink_dates).insert(path.clone(), Arc::default());
@@ -182,7 +183,7 @@ impl Site {
     }
 
     fn set_file_date(&mut self, path: &[u8], date: FileDate) {
-        if let Some(mut node) = self.tree.0.get_node(path).cloned() {
+        if let Some(mut node) = self.tree.0.copy_node(path) {
             node.set_file_date(date);
             Arc::make_mut(&mut self.tree.0).set_node(path, Some(node), 0);
         }
@@ -250,7 +251,7 @@ impl Comparison<'_> {
         let get_change_date = |walk: &Walk| Some(walk.detour.as_ref()?.changed_at);
         let unchanged =
             old.filter(|old| new.detour.is_some() && get_change_date(old) == get_change_date(new));
-        match (unchanged, new.file) {
+        match (unchanged, new.get_file()) {
             (Some(_), Some(_)) => {}
             (None, Some(_)) => self.compare_files(old, new),
             (Some(old), None) => self.compare_changed_children(old, new, nested_count),
@@ -266,9 +267,8 @@ impl Comparison<'_> {
             return;
         }
         let get_dates = |node: &Node| (node.created, node.get_modified());
-        for (name, old_node, new_node) in
-            old_directory.children.zip_unshared(&new_directory.children)
-        {
+        for pair in old_directory.children.zip_unshared(&new_directory.children) {
+            let (name, old_node, new_node) = pair.as_parts();
             // Sharing differs between origins, so an unchanged child must cost no step.
             if let Some(node) =
                 new_node.filter(|node| old_node.map(get_dates) != Some(get_dates(node)))
@@ -281,20 +281,18 @@ impl Comparison<'_> {
     fn compare_all_children(&mut self, old: Option<&Walk>, new: &Walk, nested_count: usize) {
         let is_direct = (new.detour.as_ref()).is_some_and(|detour| !detour.has_nested_symlink);
         let comparable =
-            old.filter(|old| is_direct && old.file.is_none() && self.old.has_own_dates(old));
+            old.filter(|old| is_direct && old.get_file().is_none() && self.old.has_own_dates(old));
         let count_children = |walk: &Walk| walk.get_directory().children.len();
         if !self.charge_steps(|| count_children(new).max(comparable.map_or(0, count_children))) {
             return;
         }
         let old_children = comparable.map(|old| old.get_directory().children.iter());
         let mut old_children = old_children.into_iter().flatten().peekable();
-        for (name, node) in new.get_directory().children.iter() {
-            while old_children
-                .next_if(|(old_name, _)| old_name < name)
-                .is_some()
-            {}
+        for child in new.get_directory().children.iter() {
+            let (name, node) = (child.key(), child.value());
+            while old_children.next_if(|old| old.key() < name).is_some() {}
             // Most files of a new snapshot end here.
-            if let Some((_, old_node)) = old_children.next_if(|(old_name, _)| old_name == name)
+            if let Some(old_node) = old_children.next_if(|old| old.key() == name)
                 && let (Kind::File(old_blob, ..), Kind::File(blob, ..)) =
                     (&old_node.kind, &node.kind)
                 && (old_blob, old_node.get_file_date()) == (blob, node.get_file_date())
@@ -326,7 +324,8 @@ impl Comparison<'_> {
         let Some(child) = self.follow_child(new, name) else {
             return;
         };
-        let nested_count = nested_count + usize::from(node.is_symlink() && child.file.is_none());
+        let nested_count =
+            nested_count + usize::from(node.is_symlink() && child.get_file().is_none());
         if nested_count <= MAX_NESTED_SYMLINK_COUNT {
             let parent_length = self.path.len();
             push_component(&mut self.path, name);
@@ -337,11 +336,11 @@ impl Comparison<'_> {
     }
 
     fn compare_files(&mut self, old: Option<&Walk>, new: &Walk) {
-        let Some((blob, file)) = new.file else {
+        let Some((blob, file)) = new.get_file() else {
             return;
         };
         let old_file = old.and_then(|old| {
-            let (old_blob, old_file) = old.file?;
+            let (old_blob, old_file) = old.get_file()?;
             Some((old_blob, old.get_file_date(old_file)))
         });
         let same_date = old_file.and_then(|(old_blob, date)| (old_blob == blob).then_some(date));

@@ -3,12 +3,12 @@
 use std::{collections::HashSet, num::NonZeroU32, ops::ControlFlow, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use splitkey_pages::{Item, PagedMap};
 use splitkey_store::BlobRef;
 
 use super::{
     CatalogPath, Content, ElapsedTime, Entry, FileAttributes, PathExpiry,
     path::{push_component, split_path},
-    sorted_map::SortedMap,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,9 +31,12 @@ impl Totals {
     }
 }
 
-#[derive(Clone, Default)]
+/// A node of a directory, with its name as the key.
+pub(super) type Child = Item<Box<[u8]>, Node>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Directory {
-    pub children: SortedMap<Box<[u8]>, Node>,
+    pub children: PagedMap<Box<[u8]>, Node>,
     /// Date of the last change at any depth.
     pub modified: u64,
     /// Symlinks among the direct children.
@@ -42,7 +45,7 @@ pub(super) struct Directory {
 }
 
 /// The encoded [`PathExpiry`] is repeated in each variant, where it occupies the discriminant's padding.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Kind {
     File(BlobRef, FileDate, Option<NonZeroU32>),
     Symlink(Box<[u8]>, SymlinkHistory, Option<NonZeroU32>),
@@ -50,7 +53,7 @@ pub(super) enum Kind {
 }
 
 /// A file's `Last-Modified` at its own path, in the encoding of snapshots.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct FileDate(u64);
 
 impl FileDate {
@@ -64,7 +67,7 @@ impl FileDate {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum SymlinkHistory {
     /// The symlink is the only thing that its path has ever been. Paths through it have returned only
     /// what their targets have, so they can take their targets' dates.
@@ -74,13 +77,27 @@ pub(super) enum SymlinkHistory {
     Opaque,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Node {
     pub kind: Kind,
     /// Date since which the name has held this blob, this target or a directory.
     pub created: u64,
     /// All zero if it is unknown.
+    #[serde(with = "optional_sha256")]
     pub sha256: [u8; 32],
+}
+
+/// Stores an unknown hash in one byte.
+mod optional_sha256 {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(hash: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+        (*hash != [0; 32]).then_some(hash).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+        Option::deserialize(deserializer).map(Option::unwrap_or_default)
+    }
 }
 
 impl Node {
@@ -187,7 +204,7 @@ impl Node {
         matches!(self.get_expiry(), Some(PathExpiry::Delay(_)))
             || self.as_directory().is_some_and(|directory| {
                 directory.totals.expiring_count > 0
-                    && (directory.children.iter()).any(|(_, child)| child.has_expiry_delay())
+                    && (directory.children.iter()).any(|child| child.has_expiry_delay())
             })
     }
 
@@ -231,10 +248,18 @@ impl Node {
 
 impl Directory {
     /// Looks `path` up without following symlinks. The root has no node.
-    pub fn get_node(&self, path: &[u8]) -> Option<&Node> {
+    pub fn get_node(&self, path: &[u8]) -> Option<Child> {
         let mut names = split_path(path);
         let first = self.children.get(names.next()?)?;
         names.try_fold(first, |node, name| node.as_directory()?.children.get(name))
+    }
+
+    pub fn copy_node(&self, path: &[u8]) -> Option<Node> {
+        self.get_node(path).as_deref().cloned()
+    }
+
+    pub fn get_subdirectory(&self, path: &[u8]) -> Option<Arc<Self>> {
+        self.get_node(path)?.as_directory().cloned()
     }
 
     /// Replaces or removes the node at `path`, creates missing parents, and raises the parents'
@@ -291,7 +316,8 @@ impl Directory {
                 node.get_modified(),
             )
         };
-        for (name, old_node, new_node) in old.children.zip_unshared(&self.children) {
+        for pair in old.children.zip_unshared(&self.children) {
+            let (name, old_node, new_node) = pair.as_parts();
             let child_after = match after {
                 [first, ..] if name[..] < **first => continue,
                 [first, rest @ ..] if name[..] == **first => Some(rest),
@@ -344,12 +370,12 @@ impl Directory {
         expired: &mut ExpiredPaths,
     ) -> bool {
         let (parent_length, mut is_all_due) = (path.len(), true);
-        for (name, node) in self.children.iter() {
+        for node in self.children.iter() {
             if node.get_totals().expiring_count == 0 {
                 is_all_due = false;
                 continue;
             }
-            push_component(path, name);
+            push_component(path, node.key());
             // A delay in a committed tree is a Unix time before 2002, which catalog format 4 accepted.
             let deadline = node
                 .get_expiry()
@@ -377,7 +403,7 @@ pub struct ExpiredPaths {
 }
 
 /// One generation's paths as they were published, with no symlink followed. Cloning is O(1).
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tree(pub(super) Arc<Directory>);
 
 impl Tree {
@@ -389,13 +415,15 @@ impl Tree {
         if path.is_root() {
             return Some(Content::Directory.into());
         }
-        self.0.get_node(path.as_bytes()).map(Node::to_entry)
+        self.0.get_node(path.as_bytes()).map(|node| node.to_entry())
     }
 
     /// Returns the default for anything but a file.
     pub fn get_attributes(&self, path: &CatalogPath) -> FileAttributes {
         let node = self.0.get_node(path.as_bytes());
-        let file = node.filter(|node| matches!(node.kind, Kind::File(..)));
+        let file = node
+            .as_deref()
+            .filter(|node| matches!(node.kind, Kind::File(..)));
         FileAttributes {
             modified: file.map(Node::get_file_date),
             sha256: file.and_then(Node::get_sha256),
@@ -417,7 +445,7 @@ impl Tree {
             }
             return;
         }
-        let mut node = draft.0.get_node(prefix.as_bytes()).cloned();
+        let mut node = draft.0.copy_node(prefix.as_bytes());
         let is_visible_change = match &mut node {
             None if self.0.get_node(prefix.as_bytes()).is_none() => return,
             None => true,
@@ -447,7 +475,7 @@ impl Tree {
                 root.set_node(parent.as_bytes(), None, 0);
             }
         }
-        let node = source.0.get_node(prefix.as_bytes()).cloned();
+        let node = source.0.copy_node(prefix.as_bytes());
         root.set_node(prefix.as_bytes(), node, 0);
     }
 
@@ -455,21 +483,21 @@ impl Tree {
         self.get_directory(path).is_some()
     }
 
-    fn get_directory(&self, path: &CatalogPath) -> Option<&Arc<Directory>> {
+    fn get_directory(&self, path: &CatalogPath) -> Option<Arc<Directory>> {
         if path.is_root() {
-            return Some(&self.0);
+            return Some(self.0.clone());
         }
-        self.0.get_node(path.as_bytes())?.as_directory()
+        self.0.get_subdirectory(path.as_bytes())
     }
 
     /// Iterates over the children of directory `path` whose name sorts after `after`.
-    pub fn iter_children<'a>(
-        &'a self,
+    pub fn iter_children(
+        &self,
         path: &CatalogPath,
         after: &[u8],
-    ) -> Option<impl Iterator<Item = (&'a [u8], Entry)> + use<'a>> {
+    ) -> Option<impl Iterator<Item = (Box<[u8]>, Entry)> + use<>> {
         let children = self.get_directory(path)?.children.iter_after(after);
-        Some(children.map(|(name, node)| (&name[..], node.to_entry())))
+        Some(children.map(|node| (node.key().clone(), node.to_entry())))
     }
 
     /// Visits, parents first, the entries below directory `prefix` that differ from those in
@@ -482,8 +510,7 @@ impl Tree {
         after: &CatalogPath,
         mut visit: impl FnMut(CatalogPath, Option<Entry>) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
-        let [old, new] =
-            [old, self].map(|tree| tree.get_directory(prefix).cloned().unwrap_or_default());
+        let [old, new] = [old, self].map(|tree| tree.get_directory(prefix).unwrap_or_default());
         let after = Vec::from_iter(split_path(
             prefix.strip_from(after.as_bytes()).unwrap_or_default(),
         ));

@@ -83,7 +83,8 @@ impl<K: PageData + Ord, V: PageData> PagedMap<K, V> {
 
     pub fn insert(&mut self, key: K, value: V) {
         let Some(root) = &mut self.root else {
-            (self.item_count, self.root) = (1, Some(Link::from_page(Page::Leaf(vec![(key, value)]))));
+            (self.item_count, self.root) =
+                (1, Some(Link::from_page(Page::Leaf(vec![(key, value)]))));
             return;
         };
         let root = root.make_mut();

@@ -164,9 +164,12 @@ impl<K: PageData, V: PageData> Page<K, V> {
     fn append(&mut self, other: Arc<Self>) {
         match (self, Arc::unwrap_or_clone(other)) {
             (Self::Leaf(items), Self::Leaf(other)) => items.extend(other),
-            (Self::Branch { children, .. }, Self::Branch { children: other, .. }) => {
-                children.extend(other)
-            }
+            (
+                Self::Branch { children, .. },
+                Self::Branch {
+                    children: other, ..
+                },
+            ) => children.extend(other),
             _ => unreachable!("siblings have equal heights"),
         }
     }

@@ -159,7 +159,12 @@ pub(super) async fn get_directory_hashes(
     let tree = context
         .read_tree(generation, &paths, ReadDepth::NestedArchives)
         .await?;
-    let get_hash = move |path| tree.iter_children(&path, b"").map(hash_directory);
+    let get_hash = move |path| {
+        let children = Vec::from_iter(tree.iter_children(&path, b"")?);
+        Some(hash_directory(
+            (children.iter()).map(|(name, entry)| (&name[..], entry.clone())),
+        ))
+    };
     Ok((context.replicator)
         .run_blocking(|_| paths.into_iter().map(get_hash).collect())
         .await)
@@ -212,7 +217,7 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
             let children = tree.iter_children(&prefix, after).into_iter().flatten();
             // The paths in a tree were valid when they were put.
             return Ok((children.take(BATCH_LENGTH))
-                .filter_map(|(name, entry)| Some((prefix.join(name).ok()?, Some(entry))))
+                .filter_map(|(name, entry)| Some((prefix.join(&name).ok()?, Some(entry))))
                 .collect());
         }
         Scope::Descendants => Tree::default(),

@@ -55,11 +55,8 @@ fn moved_symlink_changes_only_the_dates_of_changed_files() {
     assert_eq!(
         listing
             .iter_after(Some(b"older"))
-            .filter_map(|child| child.entry)
-            .next()
-            .unwrap()
-            .last_modified,
-        100
+            .find_map(|child| Some(child.get_entry()?.last_modified)),
+        Some(100)
     );
 
     state.publish_below("", "v2/newer=3~300");

@@ -148,13 +148,11 @@ impl CatalogState {
     fn get_response(&self, path: &str) -> Option<(String, u64)> {
         match self.resolve(path) {
             Resolution::File(file) => Some((file.blob.hash.to_string(), file.last_modified)),
-            Resolution::Directory(listing) => Some((
-                format!(
-                    "{:?}",
-                    Vec::from_iter(listing.iter_after(None).filter_map(|child| child.entry))
-                ),
-                listing.last_modified,
-            )),
+            Resolution::Directory(listing) => {
+                let children = Vec::from_iter(listing.iter_after(None));
+                let entries = Vec::from_iter(children.iter().filter_map(|child| child.get_entry()));
+                Some((format!("{entries:?}"), listing.last_modified))
+            }
             Resolution::NotFound => None,
         }
     }

@@ -86,7 +86,7 @@ impl Draft {
         let content = change.get_entry().map(|entry| &entry.content);
         match self.site.tree.0.get_node(path.as_bytes()) {
             Some(old) if Some(&old.to_entry().content) != content => {
-                self.check_removal(path, old, removed_count)
+                self.check_removal(path, &old, removed_count)
             }
             _ => Ok(()),
         }
@@ -160,7 +160,7 @@ impl Draft {
         }
         let directory = node.as_directory().into_iter();
         (directory.flat_map(|directory| directory.children.iter()))
-            .try_for_each(|(_, child)| self.check_removal(path, child, removed_count))
+            .try_for_each(|child| self.check_removal(path, &child, removed_count))
     }
 
     /// Returns the blob that `change` adds.
@@ -176,7 +176,7 @@ impl Draft {
                 return self.put_entry(path, entry, attributes);
             }
             Change::Remove(path) => {
-                if let Some(old) = self.site.tree.0.get_node(path.as_bytes()).cloned() {
+                if let Some(old) = self.site.tree.0.copy_node(path.as_bytes()) {
                     self.record_removal(path, &old);
                     self.set_node(path, None, self.date)?;
                 }
@@ -283,7 +283,7 @@ impl Draft {
         attributes: &FileAttributes,
     ) -> Result<Option<BlobRef>, Rejection> {
         self.has_expiry_delays |= matches!(entry.expiry, Some(PathExpiry::Delay(_)));
-        let old = self.site.tree.0.get_node(path.as_bytes()).cloned();
+        let old = self.site.tree.0.copy_node(path.as_bytes());
         if let Some(old) = &old
             && old.to_entry().content == entry.content
         {

@@ -173,7 +173,7 @@ impl FrozenState {
             writer.write_record(&Record::BaseTree { id, modified })?;
         }
         for (path_hash, former) in self.site.former_contents.iter() {
-            let [path_hash, fingerprint] = [*path_hash, former.fingerprint].map(u64::to_le_bytes);
+            let [path_hash, fingerprint] = [path_hash, former.fingerprint].map(u64::to_le_bytes);
             writer.write_record(&match former.get_date() {
                 0 => Record::FormerContent(path_hash, fingerprint),
                 date => Record::DatedFormerContent(path_hash, fingerprint, date),
@@ -261,9 +261,7 @@ impl FrozenState {
                     node.decode_date(date);
                     node.sha256 = sha256.unwrap_or_default();
                     if let Kind::Directory(directory, _) = &mut node.kind {
-                        if let Some(existing) =
-                            context.tree.0.get_node(path).and_then(Node::as_directory)
-                        {
+                        if let Some(existing) = context.tree.0.get_subdirectory(path) {
                             *directory = existing.clone();
                         }
                         Arc::make_mut(directory).modified = stored
