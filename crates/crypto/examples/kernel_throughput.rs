@@ -15,13 +15,14 @@ type Chunk = [u8; CHUNK_LENGTH];
 type Operation = Box<dyn FnMut(&Chunk) -> usize>;
 
 /// Record count and record length.
-const BATCH_SHAPES: [(usize, usize); 9] = [
+const BATCH_SHAPES: [(usize, usize); 10] = [
     (1, 256),
     (16, 256),
     (1, 16_384),
     (2, 16_384),
     (3, 16_384),
     (4, 16_384),
+    (5, 16_384),
     (6, 16_384),
     (8, 16_384),
     (16, 16_384),
@@ -60,6 +61,32 @@ fn create_batch_operation(key: HmacKey, count: usize, length: usize) -> Operatio
     })
 }
 
+/// Signs `response_count` responses of a head and a body of 1 to 256 KiB, with a median of 30 kB.
+fn create_response_operation(key: HmacKey, response_count: usize) -> Operation {
+    let mut quantile = 0.5f64;
+    let mut tags = Vec::new();
+    Box::new(move |chunk| {
+        let (mut bodies, mut offset) = (Vec::new(), 0);
+        for _ in 0..response_count {
+            quantile = (quantile + 0.618_033_988_749_895).fract();
+            let length = (30e3 * (quantile / (1.0 - quantile)).powf(0.8)) as usize;
+            let length = length.clamp(1024, CHUNK_LENGTH).next_multiple_of(16);
+            offset *= usize::from(offset + length <= CHUNK_LENGTH);
+            bodies.push(&chunk[..350]);
+            bodies.extend(chunk[offset..][..length].chunks(16_384));
+            offset += length;
+        }
+        let jobs = Vec::from_iter(bodies.iter().map(|body| HmacJob {
+            key: &key,
+            header: [0; 13],
+            body,
+        }));
+        tags.resize(jobs.len(), Tag::default());
+        sign_batch(&jobs, black_box(&mut tags));
+        bodies.iter().map(|body| body.len()).sum()
+    })
+}
+
 fn create_cbc_operation(key: CbcKey, count: usize, length: usize) -> Operation {
     let wire_length = 21 + length + 32;
     let mut wire = vec![0; count * wire_length];
@@ -86,6 +113,10 @@ fn list_operations() -> Vec<(String, Operation)> {
             for (count, length) in BATCH_SHAPES {
                 let name = format!("{backend:?} {algorithm:?} batch {count}x{length}");
                 operations.push((name, create_batch_operation(create_key(), count, length)));
+            }
+            for count in [1, 2, 4, 10] {
+                let name = format!("{backend:?} {algorithm:?} {count} responses");
+                operations.push((name, create_response_operation(create_key(), count)));
             }
             for count in [1, 2, 3, 4, 8, 16, 48] {
                 let name = format!("{backend:?} {algorithm:?} chunk, {count} signers");

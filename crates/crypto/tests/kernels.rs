@@ -53,7 +53,7 @@ fn run_cases(case_count: u64, check: impl Fn(&mut StdRng, Backend, u64)) {
 fn batch_hmac_matches_library() {
     run_cases(600, |generator, backend, seed| {
         let sha1_share = generator.random_range(0..3) as f64 / 2.0;
-        let inputs: Vec<_> = (0..seed % 60)
+        let inputs: Vec<_> = (0..seed % if seed < 400 { 60 } else { 250 })
             .map(|_| {
                 let length = generate_length(generator);
                 (

@@ -1,7 +1,7 @@
 //! The compression loops, written once for every hash function and instruction set.
 
 use std::{
-    arch::x86_64::{_MM_HINT_T0, _mm_prefetch},
+    arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch},
     array,
     hint::black_box,
 };
@@ -37,6 +37,16 @@ pub trait Kernel<const LANES: usize>: Copy {
 
 const MAX_STEP_COUNT: usize = 80;
 const PREFETCH_DISTANCE: usize = 3 * BLOCK_LENGTH;
+
+/// Prefetches the part of `message` that the loops read before their own prefetches, and its end.
+#[inline(always)]
+pub fn prefetch_start(message: &[u8]) {
+    let start = &message[..message.len().min(PREFETCH_DISTANCE + 3 * BLOCK_LENGTH)];
+    for byte in start.iter().step_by(BLOCK_LENGTH).chain(message.last()) {
+        // SAFETY: every x86-64 CPU has SSE. The records' starts share a set of the L1 cache.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) };
+    }
+}
 
 /// An unrolled `for $step in 0..$count`, so that `$step` is a constant in `$body`.
 macro_rules! unroll_steps {

@@ -1,163 +1,253 @@
-//! HMAC of messages with unequal lengths. A lane takes the next job as soon as its own is finished,
-//! and each step uses the kernel that is fastest for the number of occupied lanes.
+//! Spreads messages of unequal lengths over a kernel's lanes, and leaves none vacant.
+//!
+//! A hash can be suspended at any block. So the messages are laid end to end and cut into equal parts,
+//! one for each lane (McNaughton's wrap-around rule). A message that is cut starts at the beginning of
+//! one lane and continues at the end of the previous one. What would leave too many lanes vacant goes
+//! to the next narrower kernel.
 
-use std::{arch::x86_64::__m512i, array, ops::Range};
+use std::{arch::x86_64::__m512i, array, cmp::Reverse, slice};
 
-use super::{
-    BLOCK_LENGTH, Block, HashFunction, KernelKey, State, build_outer_block, get_kernel_key,
-    kernel::{Kernel, compress_shared},
-    pad_message, sha_ni, write_digest,
-};
-use crate::{HEADER_LENGTH, HmacJob, Tag, backend::Level};
+use arrayvec::ArrayVec;
 
-const LANE_COUNT: usize = 16;
+use super::{Block, HashFunction, KernelKey, State, kernel::compress_shared, sha_ni};
+use crate::backend::Level;
 
-/// The contiguous runs of blocks that make up one HMAC.
-#[derive(Clone, Copy)]
-enum Phase {
-    /// The header and the start of the body.
-    Head,
-    /// Whole blocks of the body, read in place.
-    Body,
-    /// The rest of the message and its padding.
-    Tail,
-    Outer,
+/// More than a worker's batch has, unless its records are short.
+pub const MAX_MESSAGE_COUNT: usize = 96;
+
+/// The chaining values of a kernel's lanes.
+trait Lanes<const COUNT: usize>: Default {
+    fn set_state(&mut self, lane: usize, state: &State);
+    fn get_state(&self, lane: usize) -> State;
+    /// # Safety
+    /// The CPU must have the kernel's features.
+    unsafe fn compress_blocks<H: HashFunction>(&mut self, inputs: &[&[Block]; COUNT]);
 }
 
-#[derive(Clone)]
-struct Lane<'a> {
-    job_index: usize,
-    key: &'a KernelKey,
-    phase: Phase,
-    /// The current phase's remaining blocks, as indexes into `body` or `buffer`.
-    remaining: Range<usize>,
-    body: &'a [Block],
-    /// The head block (later the outer block), then the tail blocks.
-    buffer: [Block; 3],
-    tail_count: usize,
-}
+/// Indexed by word and then by lane, as in the registers.
+#[derive(Default)]
+#[repr(align(64))]
+struct Avx512Lanes([[u32; 16]; 8]);
 
-impl<'a> Lane<'a> {
-    fn new(job_index: usize, job: &HmacJob<'a>, key: &'a KernelKey) -> Self {
-        let mut buffer = [[0; BLOCK_LENGTH]; 3];
-        let (body, head_count) = match job.body.split_at_checked(BLOCK_LENGTH - HEADER_LENGTH) {
-            Some((head, rest)) => {
-                let (body, tail) = rest.as_chunks();
-                buffer[0][..HEADER_LENGTH].copy_from_slice(&job.header);
-                buffer[0][HEADER_LENGTH..].copy_from_slice(head);
-                buffer[1][..tail.len()].copy_from_slice(tail);
-                (body, 1)
-            }
-            None => {
-                buffer[1][..HEADER_LENGTH].copy_from_slice(&job.header);
-                buffer[1][HEADER_LENGTH..][..job.body.len()].copy_from_slice(job.body);
-                (&[][..], 0)
-            }
-        };
-        let tail_count = pad_message(&mut buffer[1..], HEADER_LENGTH + job.body.len());
-        Self {
-            job_index,
-            key,
-            phase: Phase::Head,
-            remaining: 0..head_count,
-            body,
-            buffer,
-            tail_count,
-        }
+impl Lanes<16> for Avx512Lanes {
+    #[inline]
+    fn set_state(&mut self, lane: usize, state: &State) {
+        (self.0.iter_mut().zip(state)).for_each(|(words, word)| words[lane] = *word);
     }
 
-    fn get_blocks(&self) -> &[Block] {
-        match self.phase {
-            Phase::Body => &self.body[self.remaining.clone()],
-            _ => &self.buffer[self.remaining.clone()],
-        }
+    #[inline]
+    fn get_state(&self, lane: usize) -> State {
+        array::from_fn(|index| self.0[index][lane])
     }
 
-    /// Consumes `block_count` blocks. Returns true if `state` is now the HMAC.
-    fn advance_blocks<H: HashFunction>(&mut self, block_count: usize, state: &mut State) -> bool {
-        self.remaining.start += block_count;
-        while self.remaining.is_empty() {
-            (self.phase, self.remaining) = match self.phase {
-                Phase::Head => (Phase::Body, 0..self.body.len()),
-                Phase::Body => (Phase::Tail, 1..1 + self.tail_count),
-                Phase::Tail => {
-                    self.buffer[0] = build_outer_block::<H>(state);
-                    *state = *self.key.outer_state;
-                    (Phase::Outer, 0..1)
-                }
-                Phase::Outer => return true,
-            };
-        }
-        false
+    unsafe fn compress_blocks<H: HashFunction>(&mut self, inputs: &[&[Block]; 16]) {
+        // SAFETY: both types are plain data with the same size and alignment.
+        let state = unsafe { &mut *(&raw mut *self).cast::<[[__m512i; 8]; 1]>() };
+        compress_shared::<H, __m512i, 16>(state, inputs);
     }
 }
 
-/// Signs the jobs whose key is a [`KernelKey`] for `H`.
-pub fn sign_jobs<H: HashFunction>(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
-    let mut pending = (jobs.iter().enumerate())
-        .filter(|(_, job)| job.key.algorithm == H::ALGORITHM)
-        .filter_map(|(index, job)| Some(Lane::new(index, job, get_kernel_key(job.key)?)));
-    let mut lanes = arrayvec::ArrayVec::<Lane<'_>, LANE_COUNT>::new();
-    let mut states = [State::default(); LANE_COUNT];
-    loop {
-        for lane in pending.by_ref().take(lanes.remaining_capacity()) {
-            states[lanes.len()] = *lane.key.inner_state;
-            lanes.push(lane);
-        }
-        let Some(block_count) = lanes.iter().map(|lane| lane.remaining.len()).min() else {
-            return;
-        };
-        compress_lanes::<H>(&lanes, &mut states, block_count);
-        for index in (0..lanes.len()).rev() {
-            if lanes[index].advance_blocks::<H>(block_count, &mut states[index]) {
-                write_digest::<H>(
-                    &states[index],
-                    &mut tags[lanes.swap_remove(index).job_index],
-                );
-                states[index] = states[lanes.len()];
-            }
-        }
+struct ShaNiLanes<const COUNT: usize>([State; COUNT]);
+
+impl<const COUNT: usize> Default for ShaNiLanes<COUNT> {
+    fn default() -> Self {
+        Self([State::default(); COUNT])
     }
 }
 
-fn compress_lanes<H: HashFunction>(
-    lanes: &[Lane<'_>],
-    states: &mut [State; LANE_COUNT],
-    block_count: usize,
+impl<const COUNT: usize> Lanes<COUNT> for ShaNiLanes<COUNT> {
+    fn set_state(&mut self, lane: usize, state: &State) {
+        self.0[lane] = *state;
+    }
+
+    fn get_state(&self, lane: usize) -> State {
+        self.0[lane]
+    }
+
+    unsafe fn compress_blocks<H: HashFunction>(&mut self, inputs: &[&[Block]; COUNT]) {
+        sha_ni::compress_states::<H, COUNT>(&mut self.0, *inputs);
+    }
+}
+
+/// The unhashed blocks of one message.
+struct Remainder<'a> {
+    state_index: usize,
+    blocks: &'a [Block],
+    /// How many of them the current kernel has yet to take.
+    quota: usize,
+}
+
+type Remainders<'a> = ArrayVec<Remainder<'a>, MAX_MESSAGE_COUNT>;
+
+/// Compresses `get_blocks(i)` into `states[i]`, with the kernels that `key` proves the CPU to have.
+pub fn compress_messages<'a, H: HashFunction>(
+    key: &KernelKey,
+    states: &mut [State],
+    get_blocks: impl Fn(usize) -> &'a [Block],
 ) {
-    if lanes.len() >= H::MIN_AVX512_LANE_COUNT && lanes[0].key.level == Level::Avx512 {
-        // Vacant lanes hash the first lane's input into states that are not used.
-        let inputs = array::from_fn(|index| {
-            &lanes.get(index).unwrap_or(&lanes[0]).get_blocks()[..block_count]
-        });
-        // SAFETY: the first lane's key proves that the CPU has AVX-512.
-        unsafe {
-            let mut packed = [__m512i::pack_states::<H>(states)];
-            compress_shared::<H, __m512i, LANE_COUNT>(&mut packed, &inputs);
-            *states = __m512i::unpack_states::<H>(&packed[0]);
+    let mut remainders = Remainders::new();
+    for state_index in 0..states.len() {
+        let blocks = get_blocks(state_index);
+        if !blocks.is_empty() {
+            remainders.push(Remainder {
+                state_index,
+                blocks,
+                quota: 0,
+            });
         }
+    }
+    // SAFETY: every key proves that the CPU has SHA-NI, and its level whether it has AVX-512.
+    unsafe {
+        if key.level == Level::Avx512 {
+            let min_count = H::MIN_AVX512_LANE_COUNT.select_value();
+            run_kernel::<H, Avx512Lanes, 16>(min_count, &mut remainders, states);
+        }
+        run_kernel::<H, ShaNiLanes<3>, 3>(3, &mut remainders, states);
+        run_kernel::<H, ShaNiLanes<2>, 2>(2, &mut remainders, states);
+        for remainder in &remainders {
+            let state = array::from_mut(&mut states[remainder.state_index]);
+            sha_ni::compress_states::<H, 1>(state, [remainder.blocks]);
+        }
+    }
+}
+
+/// Like [`compress_messages`] for messages of at most one block, which need no cutting.
+#[inline(always)]
+pub fn compress_single_blocks<'a, H: HashFunction>(
+    key: &KernelKey,
+    states: &mut [State],
+    get_block: impl Fn(usize) -> Option<&'a Block>,
+) {
+    let mut messages = ArrayVec::<_, MAX_MESSAGE_COUNT>::new();
+    for (index, state) in states.iter_mut().enumerate() {
+        if let Some(block) = get_block(index) {
+            messages.push((state, block));
+        }
+    }
+    // SAFETY: as in `compress_messages`.
+    unsafe {
+        let mut rest = &mut messages[..];
+        if key.level == Level::Avx512 {
+            let min_count = H::MIN_AVX512_LANE_COUNT.select_value();
+            rest = compress_groups::<H, Avx512Lanes, 16>(min_count, rest);
+        }
+        rest = compress_groups::<H, ShaNiLanes<2>, 2>(2, rest);
+        compress_groups::<H, ShaNiLanes<1>, 1>(1, rest);
+    }
+}
+
+/// Compresses groups of at least `min_count` of `messages`, and returns the others.
+///
+/// # Safety
+/// The CPU must have the features of `L`.
+#[inline(always)]
+unsafe fn compress_groups<'a, 'b, H: HashFunction, L: Lanes<COUNT>, const COUNT: usize>(
+    min_count: usize,
+    mut messages: &'a mut [(&'b mut State, &'b Block)],
+) -> &'a mut [(&'b mut State, &'b Block)] {
+    while messages.len() >= min_count {
+        let (group, rest) = messages.split_at_mut(COUNT.min(messages.len()));
+        let (mut lanes, mut inputs) = (L::default(), [slice::from_ref(group[0].1); COUNT]);
+        for (lane, (state, block)) in group.iter().enumerate() {
+            lanes.set_state(lane, state);
+            inputs[lane] = slice::from_ref(*block);
+        }
+        lanes.compress_blocks::<H>(&inputs);
+        for (lane, (state, _)) in group.iter_mut().enumerate() {
+            **state = lanes.get_state(lane);
+        }
+        messages = rest;
+    }
+    messages
+}
+
+/// Returns the most blocks per lane with which each step occupies at least `min_count` of `lane_count`
+/// lanes. `remainders` has that many elements, longest first.
+fn count_steps(remainders: &[Remainder<'_>], lane_count: usize, min_count: usize) -> usize {
+    let mut block_count: usize = (remainders.iter()).map(|other| other.blocks.len()).sum();
+    // A message that is longer than a lane's share has that lane to itself.
+    for (index, remainder) in remainders[..min_count].iter().enumerate() {
+        let other_lane_count = lane_count - index;
+        let share = (block_count + lane_count - min_count) / other_lane_count;
+        if remainder.blocks.len() <= share {
+            return share;
+        }
+        block_count -= remainder.blocks.len();
+    }
+    remainders[min_count - 1].blocks.len()
+}
+
+/// The blocks of one message that a lane takes next.
+#[derive(Clone, Copy)]
+struct Part {
+    remainder_index: usize,
+    block_count: usize,
+}
+
+/// Compresses the blocks for which at least `min_count` lanes are occupied, and removes them.
+///
+/// # Safety
+/// The CPU must have the features of `L`.
+#[inline(always)]
+unsafe fn run_kernel<H: HashFunction, L: Lanes<COUNT>, const COUNT: usize>(
+    min_count: usize,
+    remainders: &mut Remainders<'_>,
+    states: &mut [State],
+) {
+    if remainders.len() < min_count {
         return;
     }
-    let mut start = 0;
-    while start < lanes.len() {
-        let compress = match lanes.len() - start {
-            1 => compress_group::<H, 1>,
-            2 | 4 => compress_group::<H, 2>,
-            _ => compress_group::<H, 3>,
-        };
-        start += compress(&lanes[start..], &mut states[start..], block_count);
+    remainders.sort_unstable_by_key(|remainder| Reverse(remainder.blocks.len()));
+    let mut step_count = count_steps(remainders, COUNT, min_count);
+    // No quota exceeds `step_count`, so the two parts of a message never run at the same time.
+    let (mut lanes, mut parts) = (L::default(), [None::<Part>; COUNT]);
+    let (mut lane, mut total_count) = (0, 0);
+    for (remainder_index, remainder) in remainders.iter_mut().enumerate() {
+        remainder.quota =
+            (remainder.blocks.len().min(step_count)).min(COUNT * step_count - total_count);
+        total_count += remainder.quota;
+        if total_count > lane * step_count {
+            parts[lane] = Some(Part {
+                remainder_index,
+                block_count: total_count - lane * step_count,
+            });
+            lanes.set_state(lane, &states[remainder.state_index]);
+            lane += 1;
+        }
     }
-}
-
-/// Compresses the first `COUNT` lanes with SHA-NI and returns `COUNT`.
-fn compress_group<H: HashFunction, const COUNT: usize>(
-    lanes: &[Lane<'_>],
-    states: &mut [State],
-    block_count: usize,
-) -> usize {
-    let inputs = array::from_fn(|index| &lanes[index].get_blocks()[..block_count]);
-    let states = states.first_chunk_mut().expect("each lane has a state");
-    // SAFETY: the lanes' keys prove that the CPU has SHA-NI.
-    unsafe { sha_ni::compress_states::<H, COUNT>(states, inputs) };
-    COUNT
+    while let Some(shortest) = parts.iter().flatten().min_by_key(|part| part.block_count) {
+        let block_count = shortest.block_count;
+        // Vacant lanes hash another lane's input into states that are not used.
+        let mut inputs = [&remainders[shortest.remainder_index].blocks[..block_count]; COUNT];
+        for (input, part) in inputs.iter_mut().zip(&parts) {
+            if let Some(part) = part {
+                *input = &remainders[part.remainder_index].blocks[..block_count];
+            }
+        }
+        lanes.compress_blocks::<H>(&inputs);
+        step_count -= block_count;
+        // A lane that ends a message's first part precedes, in this order, the one that takes its second.
+        for (lane, slot) in parts.iter_mut().enumerate().rev() {
+            let Some(part) = slot else {
+                continue;
+            };
+            let remainder = &mut remainders[part.remainder_index];
+            remainder.blocks = &remainder.blocks[block_count..];
+            remainder.quota -= block_count;
+            part.block_count -= block_count;
+            if part.block_count == 0 {
+                states[remainder.state_index] = lanes.get_state(lane);
+                let remainder_index = part.remainder_index + 1;
+                let next = (remainders.get(remainder_index)).filter(|_| step_count > 0);
+                *slot = next.map(|next| {
+                    lanes.set_state(lane, &states[next.state_index]);
+                    Part {
+                        remainder_index,
+                        block_count: next.quota,
+                    }
+                });
+            }
+        }
+    }
+    remainders.retain(|remainder| !remainder.blocks.is_empty());
 }

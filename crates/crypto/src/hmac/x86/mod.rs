@@ -9,6 +9,7 @@
 
 mod avx2;
 mod avx512;
+mod batch;
 mod chunk;
 mod kernel;
 mod lanes;
@@ -17,7 +18,10 @@ mod sha256;
 mod sha_ni;
 mod vector;
 
-use std::arch::x86_64::__m128i;
+use std::{
+    arch::x86_64::{__cpuid, __m128i},
+    sync::LazyLock,
+};
 
 use zeroize::Zeroizing;
 
@@ -33,13 +37,27 @@ type State = [u32; 8];
 /// A chaining value in the layout of the SHA-NI instructions.
 type ShaNiState = [__m128i; 2];
 
+/// Intel's SHA-NI is slower than AMD's, relative to their AVX-512.
+struct PerVendor {
+    intel: usize,
+    other: usize,
+}
+
+impl PerVendor {
+    fn select_value(&self) -> usize {
+        static IS_INTEL: LazyLock<bool> =
+            LazyLock::new(|| __cpuid(0).ebx.to_le_bytes() == *b"Genu");
+        if *IS_INTEL { self.intel } else { self.other }
+    }
+}
+
 /// The arithmetic of one hash function. Each method requires the CPU features of its register type.
 trait HashFunction {
     const ALGORITHM: MacAlgorithm;
     const STATE_WORD_COUNT: usize = Self::ALGORITHM.tag_length() / 4;
     const INITIAL_STATE: State;
     /// With fewer occupied lanes, SHA-NI is faster than AVX-512.
-    const MIN_AVX512_LANE_COUNT: usize;
+    const MIN_AVX512_LANE_COUNT: PerVendor;
     /// True if AVX2 runs the rounds of a shared schedule faster than SHA-NI does.
     const PREFERS_AVX2: bool;
     const ROUND_COUNT: usize;
@@ -139,8 +157,8 @@ fn build_outer_block<H: HashFunction>(inner_state: &State) -> Block {
 
 /// Signs the jobs that have a [`KernelKey`] and leaves the other tags unchanged.
 pub(super) fn sign_batch(jobs: &[HmacJob<'_>], tags: &mut [Tag]) {
-    lanes::sign_jobs::<Sha1>(jobs, tags);
-    lanes::sign_jobs::<Sha256>(jobs, tags);
+    batch::sign_jobs::<Sha1>(jobs, tags);
+    batch::sign_jobs::<Sha256>(jobs, tags);
 }
 
 /// Signs for the signers that gain from a chunk kernel and returns the others.
