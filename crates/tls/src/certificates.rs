@@ -26,13 +26,14 @@ use splitkey_link::{
     frame::{HostExpiry, get_matching_names},
     read_pem,
 };
+use splitkey_record::MacAlgorithm;
 use zeroize::Zeroizing;
 
 use super::{
     CertificateFiles, Mode, TlsConfig,
     client_hello::{
-        CIPHER_LIST, ClientOffer, GROUP_LIST, HTTP_PROTOCOLS, HostKey, RSA_SPLIT_CIPHER_LIST,
-        iterate_protocols,
+        ClientOffer, GROUP_LIST, HTTP_PROTOCOLS, HostKey, PASSTHROUGH_CIPHER_LIST,
+        iterate_protocols, list_split_suites,
     },
     ffi,
     rustls_handshake::{self, RustlsHandshake},
@@ -136,7 +137,8 @@ impl SiteCertificates {
     pub fn update_selection(&self) -> anyhow::Result<()> {
         let current = self.0.load_full();
         if count_expired(&current.certificates, SystemTime::now()) != current.expired_count {
-            let acceptor = Acceptor::build(current.certificates.clone())?;
+            let acceptor =
+                Acceptor::build(current.certificates.clone(), current.hosts.preferred_mac)?;
             // A concurrent reload wins.
             self.0.compare_and_swap(&current, Arc::new(acceptor));
         }
@@ -149,7 +151,8 @@ impl SiteCertificates {
         let host = acceptor.hosts.select_host(&offer);
         let config = host.rustls_config.as_ref().filter(|_| {
             offer.select_mode(&host.keys) == Mode::Split
-                && offer.select_split_key_type(&host.keys) == Some(KeyType::Ecdsa)
+                && offer.select_split_key_type(&host.keys, acceptor.hosts.preferred_mac)
+                    == Some(KeyType::Ecdsa)
         })?;
         RustlsHandshake::start(config, input)
     }
@@ -260,6 +263,7 @@ impl Host {
     fn build(
         certificates: &[Certificate],
         host_name: Option<&String>,
+        preferred_mac: MacAlgorithm,
         now: SystemTime,
     ) -> anyhow::Result<Self> {
         let mut candidates: Vec<_> = match host_name {
@@ -278,7 +282,7 @@ impl Host {
         if !is_expired {
             candidates.retain(is_valid);
         }
-        let mut builder = create_context_builder()?;
+        let mut builder = create_context_builder(preferred_mac)?;
         let (mut keys, mut rustls_config) = (Vec::new(), None);
         for key_type in [KeyType::Ecdsa, KeyType::Rsa] {
             let certificate = (candidates.iter()).find(|other| other.summary.key_type == key_type);
@@ -302,7 +306,8 @@ impl Host {
                     .map(|link| link.to_der().map(Into::into));
                 let private_key = certificate.private_key.private_key_to_pkcs8()?.into();
                 let chain = chain.collect::<Result<_, _>>()?;
-                rustls_config = rustls_handshake::build_config(chain, private_key).ok();
+                rustls_config =
+                    rustls_handshake::build_config(chain, private_key, preferred_mac).ok();
             }
             let curve = certificate
                 .private_key
@@ -330,6 +335,7 @@ impl Host {
 struct Hosts {
     by_name: HashMap<String, Host>,
     default_host: Host,
+    preferred_mac: MacAlgorithm,
 }
 
 impl Hosts {
@@ -358,19 +364,35 @@ impl Acceptor {
         let certificates = (config.certificates.iter().map(Certificate::load))
             .collect::<anyhow::Result<Vec<_>>>()
             .context("invalid tls.certificates")?;
-        Self::build(certificates.into())
+        let preferred_mac = if config.prefer_sha1 {
+            MacAlgorithm::Sha1
+        } else {
+            MacAlgorithm::Sha256
+        };
+        Self::build(certificates.into(), preferred_mac)
     }
 
-    fn build(certificates: Arc<[Certificate]>) -> anyhow::Result<Self> {
+    fn build(
+        certificates: Arc<[Certificate]>,
+        preferred_mac: MacAlgorithm,
+    ) -> anyhow::Result<Self> {
         let now = SystemTime::now();
         let summaries: Vec<_> = (certificates.iter())
             .map(|certificate| certificate.summary.clone())
             .collect();
         let first_summary = summaries.first().context("tls.certificates is empty")?;
-        let default_host = Host::build(&certificates, first_summary.host_names.first(), now)?;
+        let default_host = Host::build(
+            &certificates,
+            first_summary.host_names.first(),
+            preferred_mac,
+            now,
+        )?;
         let mut by_name = HashMap::new();
         for name in summaries.iter().flat_map(|summary| &summary.host_names) {
-            by_name.insert(name.clone(), Host::build(&certificates, Some(name), now)?);
+            by_name.insert(
+                name.clone(),
+                Host::build(&certificates, Some(name), preferred_mac, now)?,
+            );
         }
         let mut upper_certificates = Vec::new();
         for Certificate { chain, summary, .. } in &*certificates {
@@ -378,12 +400,13 @@ impl Acceptor {
                 iterate_intermediates(chain).filter(|other| Some(*other) != find_issuer(chain));
             upper_certificates.extend(others.map(|other| (other.clone(), summary.path.clone())));
         }
-        let mut builder = create_context_builder()?;
+        let mut builder = create_context_builder(preferred_mac)?;
         let entries = (by_name.iter()).map(|(name, host)| (name.clone(), host.is_expired));
         let host_expiry = HostExpiry::new(entries.collect(), default_host.is_expired);
         let hosts = Arc::new(Hosts {
             by_name,
             default_host,
+            preferred_mac,
         });
         let callback_hosts = hosts.clone();
         builder.set_client_hello_callback(move |ssl, _alert| {
@@ -418,7 +441,9 @@ fn configure_handshake(ssl: &mut SslRef, hosts: &Hosts) -> Result<(), ErrorStack
     let needs_rsa = mode == Mode::Split && offer.rejects_ecdsa_with_cbc();
     ssl.set_ssl_context(&host.context)?;
     if needs_rsa {
-        ssl.set_cipher_list(RSA_SPLIT_CIPHER_LIST)?;
+        let suites =
+            list_split_suites(hosts.preferred_mac).filter(|suite| suite.key_type == KeyType::Rsa);
+        ssl.set_cipher_list(&Vec::from_iter(suites.map(|suite| suite.openssl_name)).join(":"))?;
     }
     match mode {
         // With TLS 1.2 as its highest version, the library sends no downgrade sentinel.
@@ -428,7 +453,7 @@ fn configure_handshake(ssl: &mut SslRef, hosts: &Hosts) -> Result<(), ErrorStack
     }
 }
 
-fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
+fn create_context_builder(preferred_mac: MacAlgorithm) -> Result<SslContextBuilder, ErrorStack> {
     const NO_ENCRYPT_THEN_MAC: SslOptions = SslOptions::from_bits_retain(1 << 19);
     let mut builder = SslContextBuilder::new(SslMethod::tls_server())?;
     builder.set_options(
@@ -442,7 +467,9 @@ fn create_context_builder() -> Result<SslContextBuilder, ErrorStack> {
     builder.set_session_cache_mode(SslSessionCacheMode::OFF);
     builder.set_num_tickets(0)?;
     builder.set_min_proto_version(Some(SslVersion::TLS1_2))?;
-    builder.set_cipher_list(CIPHER_LIST)?;
+    let split_names = list_split_suites(preferred_mac).map(|suite| suite.openssl_name);
+    builder
+        .set_cipher_list(&Vec::from_iter(split_names.chain([PASSTHROUGH_CIPHER_LIST])).join(":"))?;
     builder.set_groups_list(GROUP_LIST)?;
     ffi::enable_automatic_dh_group(&mut builder);
     builder.set_ciphersuites(

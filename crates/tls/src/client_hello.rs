@@ -5,10 +5,9 @@ use splitkey_record::{MAX_PLAINTEXT_LENGTH, MacAlgorithm};
 
 use super::{KeyType, Mode, ffi};
 
-/// TLS 1.2 suites in the server's order of preference: those of `SPLIT_SUITES`, then those of
-/// `passthrough`. RSA key exchange is absent: a padding oracle in it would let an edge sign as the site.
-pub(super) const CIPHER_LIST: &str = "ECDHE-ECDSA-AES128-SHA256:ECDHE-RSA-AES128-SHA256:\
-    ECDHE-ECDSA-AES128-SHA:ECDHE-RSA-AES128-SHA:\
+/// The TLS 1.2 suites of `passthrough`, in the server's order of preference.
+/// RSA key exchange is absent: a padding oracle in it would let an edge sign as the site.
+pub(super) const PASSTHROUGH_CIPHER_LIST: &str = "\
     ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-RSA-AES128-GCM-SHA256:\
     ECDHE-ECDSA-AES256-GCM-SHA384:ECDHE-RSA-AES256-GCM-SHA384:\
     ECDHE-ECDSA-CHACHA20-POLY1305:ECDHE-RSA-CHACHA20-POLY1305:\
@@ -32,15 +31,50 @@ pub(super) struct HostKey {
     pub group: Option<[u8; 2]>,
 }
 
-const SPLIT_SUITES: [([u8; 2], KeyType, MacAlgorithm); 4] = [
-    ([0xc0, 0x23], KeyType::Ecdsa, MacAlgorithm::Sha256),
-    ([0xc0, 0x27], KeyType::Rsa, MacAlgorithm::Sha256),
-    ([0xc0, 0x09], KeyType::Ecdsa, MacAlgorithm::Sha1),
-    ([0xc0, 0x13], KeyType::Rsa, MacAlgorithm::Sha1),
+pub(super) struct SplitSuite {
+    pub id: [u8; 2],
+    pub openssl_name: &'static str,
+    pub key_type: KeyType,
+    pub mac_algorithm: MacAlgorithm,
+}
+
+static SPLIT_SUITES: [SplitSuite; 4] = [
+    SplitSuite {
+        id: [0xc0, 0x23],
+        openssl_name: "ECDHE-ECDSA-AES128-SHA256",
+        key_type: KeyType::Ecdsa,
+        mac_algorithm: MacAlgorithm::Sha256,
+    },
+    SplitSuite {
+        id: [0xc0, 0x27],
+        openssl_name: "ECDHE-RSA-AES128-SHA256",
+        key_type: KeyType::Rsa,
+        mac_algorithm: MacAlgorithm::Sha256,
+    },
+    SplitSuite {
+        id: [0xc0, 0x09],
+        openssl_name: "ECDHE-ECDSA-AES128-SHA",
+        key_type: KeyType::Ecdsa,
+        mac_algorithm: MacAlgorithm::Sha1,
+    },
+    SplitSuite {
+        id: [0xc0, 0x13],
+        openssl_name: "ECDHE-RSA-AES128-SHA",
+        key_type: KeyType::Rsa,
+        mac_algorithm: MacAlgorithm::Sha1,
+    },
 ];
 
-/// The RSA suites of `SPLIT_SUITES`.
-pub(super) const RSA_SPLIT_CIPHER_LIST: &str = "ECDHE-RSA-AES128-SHA256:ECDHE-RSA-AES128-SHA";
+/// Lists the suites of `split` mode in the server's order of preference.
+pub(super) fn list_split_suites(
+    preferred_mac: MacAlgorithm,
+) -> impl Iterator<Item = &'static SplitSuite> {
+    [true, false].into_iter().flat_map(move |is_preferred| {
+        (SPLIT_SUITES.iter())
+            .filter(move |suite| (suite.mac_algorithm == preferred_mac) == is_preferred)
+    })
+}
+
 /// `ECDHE-ECDSA-AES128-CCM`, which GnuTLS offers by default.
 const ECDSA_CCM_SUITE: [u8; 2] = [0xc0, 0xac];
 /// With a longer `key_share`, a ClientHello of GnuTLS is too long to be padded.
@@ -55,8 +89,8 @@ const TLS_1_2: [u8; 2] = [3, 3];
 
 /// Returns the MAC algorithm of a suite that `split` mode supports.
 pub(super) fn get_mac_algorithm(suite: [u8; 2]) -> Option<MacAlgorithm> {
-    let (.., algorithm) = SPLIT_SUITES.iter().find(|(id, ..)| *id == suite)?;
-    Some(*algorithm)
+    let suite = SPLIT_SUITES.iter().find(|other| other.id == suite)?;
+    Some(suite.mac_algorithm)
 }
 
 /// The unvalidated cipher suite list and extension bodies. The library validates them after the
@@ -123,13 +157,20 @@ impl<'a> ClientOffer<'a> {
 
     /// Returns the key type of the server's preferred suite of `split` mode, among those that the
     /// client can use with `keys`.
-    pub fn select_split_key_type(&self, keys: &[HostKey]) -> Option<KeyType> {
-        let (_, key_type, _) = SPLIT_SUITES.iter().find(|(id, key_type, _)| {
-            self.has_suite(id)
-                && !(*key_type == KeyType::Ecdsa && self.rejects_ecdsa_with_cbc())
-                && (keys.iter()).any(|key| key.key_type == *key_type && self.accepts_key(key))
-        })?;
-        Some(*key_type)
+    pub fn select_split_key_type(
+        &self,
+        keys: &[HostKey],
+        preferred_mac: MacAlgorithm,
+    ) -> Option<KeyType> {
+        let suite =
+            list_split_suites(preferred_mac).find(|suite| self.can_use_suite(suite, keys))?;
+        Some(suite.key_type)
+    }
+
+    fn can_use_suite(&self, suite: &SplitSuite, keys: &[HostKey]) -> bool {
+        self.has_suite(&suite.id)
+            && !(suite.key_type == KeyType::Ecdsa && self.rejects_ecdsa_with_cbc())
+            && (keys.iter()).any(|key| key.key_type == suite.key_type && self.accepts_key(key))
     }
 
     /// Recognizes Emacs, which offers ECDSA with CBC but rejects it without encrypt-then-MAC. It differs
@@ -143,7 +184,7 @@ impl<'a> ClientOffer<'a> {
             && self.alpn.is_none()
             && (may_ask_for_padding || self.supported_versions.is_none())
             && self.has_suite(&ECDSA_CCM_SUITE)
-            && !self.has_suite(&SPLIT_SUITES[0].0)
+            && !self.has_suite(&SPLIT_SUITES[0].id)
     }
 
     fn has_suite(&self, id: &[u8; 2]) -> bool {
@@ -168,7 +209,7 @@ impl<'a> ClientOffer<'a> {
             let versions = extension.get(1..).unwrap_or_default();
             versions.as_chunks().0.contains(&TLS_1_2)
         });
-        let offers_split_suite = self.select_split_key_type(keys).is_some();
+        let offers_split_suite = (SPLIT_SUITES.iter()).any(|suite| self.can_use_suite(suite, keys));
         if offers_tls_1_2 && offers_split_suite && allows_any(self.supported_groups, &ECDHE_GROUPS)
         {
             Mode::Split
@@ -238,7 +279,8 @@ mod tests {
             has_encrypt_then_mac: true,
             ..Default::default()
         };
-        let select_key_type = |offer: &ClientOffer| offer.select_split_key_type(&[ECDSA, RSA]);
+        let select_key_type =
+            |offer: &ClientOffer| offer.select_split_key_type(&[ECDSA, RSA], MacAlgorithm::Sha256);
         assert_eq!(select_key_type(&emacs), Some(KeyType::Rsa));
         assert_eq!(emacs.select_mode(&[ECDSA]), Mode::Passthrough);
         let apt = ClientOffer {

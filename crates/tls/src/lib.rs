@@ -25,6 +25,11 @@ pub struct TlsConfig {
     /// the first one's first name is the default. Give each host an ECDSA and an RSA certificate:
     /// browsers offer the suites of `split` mode only with RSA.
     pub certificates: Vec<CertificateFiles>,
+    /// Selects HMAC-SHA1 for clients that offer HMAC-SHA256 too. Tagging their responses then takes
+    /// about half the CPU time, and their tags 62% of the uplink. It is off because NIST ends the use of
+    /// SHA-1 in 2030 and audits flag it, although no forgery of HMAC-SHA1 is known. Turn it on if
+    /// tagging limits the origins and no policy forbids it (journal/tagging-cost.md).
+    pub prefer_sha1: bool,
 }
 
 /// One certificate in PEM files.

@@ -126,6 +126,7 @@ fn exchange_hellos(client: &mut SslStream<Buffers>, certificates: &SiteCertifica
 fn load(files: &[CertificateFiles]) -> anyhow::Result<SiteCertificates> {
     SiteCertificates::load(&TlsConfig {
         certificates: files.to_vec(),
+        ..TlsConfig::default()
     })
 }
 
@@ -192,6 +193,34 @@ fn host_name_and_offer_select_the_certificate_and_mode() {
             .unwrap()),
         Ok(Mode::Passthrough)
     );
+}
+
+#[test]
+fn prefer_sha1_selects_it_only_for_clients_that_offer_it() {
+    let authority = Authority::new();
+    // rustls answers with the first certificate, and OpenSSL with the second.
+    let config = TlsConfig {
+        certificates: vec![
+            authority.issue("a.test", KeyType::Ecdsa),
+            authority.issue("b.test", KeyType::Rsa),
+        ],
+        prefer_sha1: true,
+    };
+    let certificates = SiteCertificates::load(&config).unwrap();
+    for host_name in ["a.test", "b.test"] {
+        for (suites, expected) in [
+            ("DEFAULT", MacAlgorithm::Sha1),
+            ("DEFAULT:!SHA1", MacAlgorithm::Sha256),
+        ] {
+            let (_, established) =
+                (authority.connect(&certificates, host_name, offer_suites(suites))).unwrap();
+            assert_eq!(
+                describe(established),
+                (Mode::Split, Some(expected)),
+                "{host_name} {suites}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -534,6 +563,7 @@ fn failed_reload_names_the_file_and_keeps_the_certificates() {
     let error = certificates
         .reload(&TlsConfig {
             certificates: vec![mismatched],
+            ..TlsConfig::default()
         })
         .unwrap_err();
     assert!(
@@ -545,6 +575,7 @@ fn failed_reload_names_the_file_and_keeps_the_certificates() {
     certificates
         .reload(&TlsConfig {
             certificates: vec![second],
+            ..TlsConfig::default()
         })
         .unwrap();
     assert!(authority.connect(&certificates, "b.test", |_| {}).is_ok());

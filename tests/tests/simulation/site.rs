@@ -89,6 +89,7 @@ impl Site {
             client_contexts: client_contexts.into_iter().collect::<Result<_>>()?,
             certificates: SiteCertificates::load(&TlsConfig {
                 certificates: vec![files],
+                ..TlsConfig::default()
             })?,
             tagging_config,
             store,

@@ -25,7 +25,6 @@ use zeroize::Zeroizing;
 
 const ENCRYPTION_KEY_LENGTH: usize = 16;
 
-/// In the server's order of preference.
 pub static SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock::new(|| {
     // It has the same key exchange, signatures, transcript hash and PRF.
     let SupportedCipherSuite::Tls12(gcm_suite) = TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256 else {

@@ -15,6 +15,7 @@ use rustls::{
     pki_types::{CertificateDer, PrivatePkcs8KeyDer},
     server::NoServerSessionStorage,
 };
+use splitkey_record::MacAlgorithm;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -29,9 +30,13 @@ const SERVER_RANDOM_OFFSET: usize = 5 + 4 + 2;
 pub fn build_config(
     chain: Vec<CertificateDer<'static>>,
     private_key: PrivatePkcs8KeyDer<'static>,
+    preferred_mac: MacAlgorithm,
 ) -> Result<ServerConfig, rustls::Error> {
+    let mut cipher_suites = cbc_suites::SUITES.clone();
+    cipher_suites
+        .sort_by_key(|suite| get_mac_algorithm(suite.suite().to_array()) != Some(preferred_mac));
     let provider = CryptoProvider {
-        cipher_suites: cbc_suites::SUITES.clone(),
+        cipher_suites,
         // Beside P-256, the library would prefer that slower group.
         kx_groups: vec![aws_lc_rs::kx_group::X25519],
         ..aws_lc_rs::default_provider()
