@@ -6,22 +6,30 @@ use std::{
 };
 
 use http::StatusCode;
-use splitkey_catalog::Catalog;
+use splitkey_catalog::{Catalog, ClusterView};
 use splitkey_link::{
     Credentials, Endpoint, Role,
     rpc::{Client, Limits, Route, Routes, Rpc},
     spawn_supervised,
 };
-use splitkey_tagging::{DescriptorTable, Update, UpdateReply};
+use splitkey_tagging::{DescriptorSender, DescriptorTable, Update, UpdateReply};
 use tokio::{
-    sync::oneshot,
+    sync::watch,
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::metrics::METRICS;
 
-/// Changes are batched for this long. A restarted origin is noticed as soon.
-const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// After an update, changes are batched for this long for each other origin. So an origin sends about 20
+/// updates a second at most, whatever their number.
+const UPDATE_INTERVAL_PER_PEER: Duration = Duration::from_millis(50);
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// Edges must find a descriptor before they give up on it after 3 s.
+const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay of a probe is the time since the peer's start or last failure, divided by this.
+const PROBE_BACKOFF_DIVISOR: u32 = 4;
+const MAX_PROBE_DELAY_PER_PEER: Duration = Duration::from_secs(5);
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The period at which a replaced process asks its successor which downloads have ended.
 const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -73,7 +81,7 @@ impl DescriptorExchange {
     /// Starts sending to the process that has taken over this origin's port. It may be the only
     /// other holder.
     pub fn add_successor(&self) {
-        spawn_supervised(self.clone().send_updates(self.endpoint.clone()));
+        spawn_supervised(self.clone().serve_successor());
     }
 
     fn update_gauge(&self) {
@@ -82,28 +90,21 @@ impl DescriptorExchange {
             .set(self.table.count_descriptors() as i64);
     }
 
-    /// Advances the table's time, and keeps one sender for each other member.
+    /// Advances the table's time, and keeps one sender for each incarnation of another member.
     async fn maintain_table(self, catalog: Catalog) {
         let (mut views, states) = (catalog.subscribe_cluster(), catalog.subscribe());
-        // Dropping a value ends its sender.
-        let mut senders = HashMap::<Endpoint, oneshot::Sender<()>>::new();
+        let mut senders = HashMap::new();
         loop {
-            let members = views.borrow_and_update().members.clone();
-            senders.retain(|endpoint, _| members.iter().any(|member| member.endpoint == *endpoint));
-            let endpoints = members.into_iter().map(|member| member.endpoint);
-            for endpoint in endpoints.filter(|endpoint| endpoint.name != self.endpoint.name) {
-                senders.entry(endpoint).or_insert_with_key(|endpoint| {
-                    let (stop_guard, stop_signal) = oneshot::channel();
-                    let sending = self.clone().send_updates(endpoint.clone());
-                    spawn_supervised(async {
-                        tokio::select! {
-                            () = sending => {}
-                            _ = stop_signal => {}
-                        }
-                    });
-                    stop_guard
+            let members = views.borrow_and_update().members.clone().into_iter();
+            let peers = members.filter(|member| member.endpoint.name != self.endpoint.name);
+            senders = HashMap::from_iter(peers.map(|peer| {
+                let key = (peer.node_id, peer.endpoint);
+                let sender = senders.remove(&key).unwrap_or_else(|| {
+                    let sending = self.clone().serve_peer(key.1.clone(), views.clone());
+                    AbortOnDropHandle::new(spawn_supervised(sending))
                 });
-            }
+                (key, sender)
+            }));
             let state = states.borrow().clone();
             self.table
                 .advance_time(state.get_takedowns(), Instant::now());
@@ -116,25 +117,51 @@ impl DescriptorExchange {
         }
     }
 
-    async fn send_updates(self, endpoint: Endpoint) {
+    /// Sends each change, and otherwise only the probes that detect a restart of `peer`. A restart also
+    /// starts this task anew, but the old process may still have the port then.
+    async fn serve_peer(self, peer: Endpoint, views: watch::Receiver<ClusterView>) {
+        let (client, mut sender) = (Client::new(self.credentials), self.table.create_sender());
+        let mut connected_at = Instant::now();
+        loop {
+            if !send_updates(&mut sender, &client, &peer).await {
+                connected_at = Instant::now();
+            }
+            let peer_count = views.borrow().members.len().saturating_sub(1).max(1) as u32;
+            let interval = UPDATE_INTERVAL_PER_PEER * peer_count;
+            sleep(interval.clamp(MIN_UPDATE_INTERVAL, MAX_UPDATE_INTERVAL)).await;
+            let probe_delay = (connected_at.elapsed() / PROBE_BACKOFF_DIVISOR)
+                .min(MAX_PROBE_DELAY_PER_PEER * peer_count);
+            let _ = timeout(probe_delay, sender.wait_for_change()).await;
+        }
+    }
+
+    /// A replaced process sees no change of the members, so it polls.
+    async fn serve_successor(self) {
         let (client, mut sender) = (Client::new(self.credentials), self.table.create_sender());
         let mut checked_at = Instant::now();
         loop {
-            while let Some(update) = sender.create_update(Instant::now()) {
-                let call = client.invoke(UpdateDescriptors, &endpoint, &update);
-                let reply = async { anyhow::Ok(timeout(UPDATE_TIMEOUT, call).await??) }.await;
-                let reply = reply.inspect_err(|error| {
-                    tracing::debug!(origin = endpoint.name, %error, "cannot send descriptors");
-                });
-                if !sender.handle_reply(reply.ok()) {
-                    break;
-                }
-            }
-            if endpoint == self.endpoint && checked_at.elapsed() >= SUCCESSOR_CHECK_INTERVAL {
+            send_updates(&mut sender, &client, &self.endpoint).await;
+            if checked_at.elapsed() >= SUCCESSOR_CHECK_INTERVAL {
                 checked_at = Instant::now();
                 sender.check_delivered_descriptors();
             }
-            sleep(UPDATE_INTERVAL).await;
+            sleep(MIN_UPDATE_INTERVAL).await;
         }
     }
+}
+
+/// Sends updates until `receiver` is up to date. Returns false if one has failed.
+async fn send_updates(sender: &mut DescriptorSender, client: &Client, receiver: &Endpoint) -> bool {
+    while let Some(update) = sender.create_update(Instant::now()) {
+        let call = client.invoke(UpdateDescriptors, receiver, &update);
+        let reply = async { anyhow::Ok(timeout(UPDATE_TIMEOUT, call).await??) }.await;
+        let reply = reply.inspect_err(|error| {
+            tracing::debug!(origin = receiver.name, %error, "cannot send descriptors");
+        });
+        let is_answered = reply.is_ok();
+        if !sender.handle_reply(reply.ok()) {
+            return is_answered;
+        }
+    }
+    true
 }

@@ -1,8 +1,9 @@
 //! The sans-I/O protocol that copies descriptors from one origin to another.
 //!
-//! A sender offers the IDs of the descriptors that its origin has created or renewed, and sends those
-//! that the receiver reports as missing. After a failure, or to a new process, it offers all that it
-//! holds and repeats the recent ends. Times travel as remaining durations, so no clocks are compared.
+//! A sender sends the descriptors that its origin has created. It offers the IDs of those that it has
+//! renewed, and sends those that the receiver reports as missing. After a failure, or to a new process,
+//! it offers all that it holds and repeats the recent ends. Times travel as remaining durations, so no
+//! clocks are compared.
 
 use std::{
     collections::HashSet,
@@ -27,6 +28,8 @@ const MAX_UNSENT_END_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy)]
 pub(super) enum Change {
+    /// No receiver can have it yet, so it needs no offer.
+    Created(DescriptorId),
     Live(DescriptorId),
     Ended(DescriptorId),
 }
@@ -119,8 +122,10 @@ impl DescriptorTable {
             }
         }
         for id in update.ended_ids {
-            // This origin may have offered the descriptor to one that had forgotten the end.
-            if state.record_end(id) {
+            // An origin that had forgotten the end may have taken this one's offer. Repeating every
+            // end would take a message between each pair of origins.
+            let is_offered = state.entries.get(&id).is_some_and(|entry| entry.is_offered);
+            if state.record_end(id) && is_offered {
                 state.announce_change(Change::Ended(id));
             }
         }
@@ -132,6 +137,15 @@ impl DescriptorTable {
 }
 
 impl DescriptorSender {
+    /// Returns when there is a change that the receiver has not been sent.
+    pub async fn wait_for_change(&self) {
+        let signal = self.table.0.state.lock().change_signal.clone();
+        let notification = signal.notified();
+        if self.table.0.state.lock().outboxes[self.outbox_index].is_empty() {
+            notification.await;
+        }
+    }
+
     /// Returns `None` if there is nothing that even a restarted receiver could lack.
     /// [`Self::handle_reply`] must follow.
     pub fn create_update(&mut self, now: Instant) -> Option<Update> {
@@ -147,14 +161,16 @@ impl DescriptorSender {
         let mut update = Update::default();
         for change in changes {
             match change {
+                Change::Created(id) => self.missing_ids.push(id),
                 Change::Live(id) => {
-                    update
-                        .offers
-                        .extend(state.entries.get(&id).map(|entry| Offer {
+                    if let Some(entry) = state.entries.get_mut(&id) {
+                        entry.is_offered = true;
+                        update.offers.push(Offer {
                             id,
                             idle_seconds: count_seconds(entry.idle_deadline),
                             descriptor: None,
-                        }))
+                        });
+                    }
                 }
                 Change::Ended(id) => update.ended_ids.push(id),
             }
@@ -164,7 +180,8 @@ impl DescriptorSender {
         while size < MAX_UPDATE_SIZE
             && let Some(id) = self.missing_ids.pop()
         {
-            if let Some(entry) = state.entries.get(&id) {
+            if let Some(entry) = state.entries.get_mut(&id) {
+                entry.is_offered = true;
                 let descriptor = entry.descriptor.clone();
                 size += descriptor.estimate_memory();
                 requested.push((id, descriptor, entry.idle_deadline, entry.expires_at));

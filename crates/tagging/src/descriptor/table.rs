@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use splitkey_link::frame::DescriptorId;
 use splitkey_store::{BlobPin, BlobRef, BlobStore};
+use tokio::sync::Notify;
 
 use super::{Descriptor, sharing::Change};
 
@@ -41,6 +42,8 @@ pub(super) struct Entry {
     total_use_count: u32,
     /// The download has ended, so the last use drops the descriptor.
     has_ended: bool,
+    /// This origin has offered or sent the descriptor to another.
+    pub is_offered: bool,
 }
 
 struct BlobUsage {
@@ -54,6 +57,8 @@ pub(super) struct TableState {
     pub entries: HashMap<DescriptorId, Entry>,
     /// Each sender's unsent changes.
     pub outboxes: Slab<Vec<Change>>,
+    /// Wakes the senders whose outbox was empty.
+    pub change_signal: Arc<Notify>,
     blobs: FxHashMap<BlobRef, BlobUsage>,
     memory_by_edge: HashMap<Arc<str>, u64>,
     memory: u64,
@@ -102,6 +107,7 @@ impl TableState {
                 use_count: 0,
                 total_use_count: 0,
                 has_ended: false,
+                is_offered: false,
             }
         })
     }
@@ -160,6 +166,7 @@ impl TableState {
 
     pub fn announce_change(&mut self, change: Change) {
         (self.outboxes.iter_mut()).for_each(|(_, outbox)| outbox.push(change));
+        self.change_signal.notify_waiters();
     }
 }
 
@@ -206,7 +213,7 @@ impl DescriptorTable {
         let download_seconds = descriptor.summary.body_length / MIN_BYTES_PER_SECOND;
         let expires_at = now + MIN_LIFETIME + Duration::from_secs(download_seconds);
         let mut state = self.0.state.lock();
-        state.announce_change(Change::Live(id));
+        state.announce_change(Change::Created(id));
         let entry = state.insert_descriptor(
             id,
             descriptor,
