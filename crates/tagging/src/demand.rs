@@ -6,7 +6,7 @@ use splitkey_link::frame::Attach;
 
 use super::{GUARANTEED_RATE, TaggingConfig};
 
-/// Lookahead of a new connection. Each drained byte adds one byte, which bounds the work that an
+/// Lookahead of a new connection. Each drained byte adds at most one byte, which bounds the work that an
 /// abort wastes by the work that was useful.
 const INITIAL_LOOKAHEAD: u64 = 4 << 20;
 /// How far a new connection runs ahead only to share work. It also grows with the drained bytes.
@@ -45,8 +45,27 @@ const LONG_TAG_RESERVE_FACTOR: u64 = 20;
 /// read in bursts.
 const MEAN_RATE_PERIOD: Duration = Duration::from_secs(20);
 
+/// Limits the tags that each drained byte earns, as outage reserve and as lookahead. Level 0 allows
+/// [`OUTAGE_RESERVE_FACTOR`] bytes, and each further level half as many.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LookaheadLevel(pub u8);
+
+/// Indexed by [`LookaheadLevel`]. At the last level a drained byte earns a quarter, so that a download
+/// still reaches its full rate and, after 8 minutes, its full reserve.
+pub(super) type PerLevel<T> = [T; 8];
+
+impl LookaheadLevel {
+    /// Returns at most `max_factor` times `earned_length`.
+    fn scale_length(self, earned_length: u64, max_factor: u64) -> u64 {
+        (earned_length.saturating_mul(OUTAGE_RESERVE_FACTOR) >> self.0)
+            .min(earned_length.saturating_mul(max_factor))
+    }
+}
+
 /// One stream's part of the budget for outage reserves. Lengths count bytes of content.
 pub trait ReservePermit: Send {
+    /// Returns a hash of the client's prefix, to which the stream's waste is attributed.
+    fn get_client_hash(&self) -> u64;
     /// Returns the longest outage reserve that the stream may have.
     fn get_max_length(&self) -> u64;
     /// Grows toward `requested_length` as far as the budget allows, or shrinks to it. Tags cannot be
@@ -109,7 +128,7 @@ impl Demand {
 }
 
 /// Tracks how much a client has drained, and how fast.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct DrainMeter {
     drained: u64,
     /// The part of `drained` that earns lookahead and outage reserve.
@@ -120,6 +139,7 @@ pub(super) struct DrainMeter {
     /// What the client may drain before a credit can tell. The reserve and the lookahead include it.
     pub burst_length: u64,
     pub has_long_tags: bool,
+    pub level: LookaheadLevel,
     /// Drained bytes, decaying exponentially with [`RESERVE_DURATION`] as the time constant.
     recent_bytes: f64,
     updated_at: Option<Instant>,
@@ -216,16 +236,31 @@ impl DrainMeter {
             OUTAGE_RESERVE_FACTOR
         };
         (length as u64)
-            .min(self.earned_length.saturating_mul(factor))
+            .min(self.level.scale_length(self.earned_length, factor))
             .min(config.max_outage_reserve.as_u64())
+    }
+
+    /// Returns how far beyond the drained bytes each level would let the connection's own sweeps go.
+    pub fn predict_undrained_lengths(&self, config: &TaggingConfig) -> PerLevel<u64> {
+        std::array::from_fn(|index| {
+            let level = LookaheadLevel(index as u8);
+            let demand = Self {
+                level,
+                ..self.clone()
+            }
+            .get_demand(config);
+            demand.refill - demand.drained
+                + demand.outage_reserve * u64::from(demand.is_outage_reserve_due)
+        })
     }
 
     /// Returns the thresholds as positions in the connection's plaintext stream.
     pub fn get_demand(&self, config: &TaggingConfig) -> Demand {
         let (drained, max_lookahead) = (self.drained, config.max_lookahead.as_u64());
         let earned = self.earned_length;
-        let lookahead = (INITIAL_LOOKAHEAD + self.burst_length + earned)
-            .min(max_lookahead.max(INITIAL_LOOKAHEAD));
+        let lookahead =
+            (INITIAL_LOOKAHEAD + self.burst_length + self.level.scale_length(earned, 1))
+                .min(max_lookahead.max(INITIAL_LOOKAHEAD));
         let ideal_reserve = MIN_RESERVE + self.recent_bytes as u64;
         // Only a client that has shown its speed requires the burst. A new one gets it from spare
         // capacity, since most of a release day's clients would need minutes to read it.

@@ -25,6 +25,7 @@ use super::{
     scheduler::Lateness,
     stream::{Context, Fragment, Output, SequenceSource, Stream},
     task::{ReadTask, Requester},
+    waste::WasteReporter,
 };
 
 /// One call of [`TagHandle::run`] takes no more fragments once it has this many bytes: about 0.2 ms.
@@ -105,6 +106,7 @@ pub struct TagHandle {
     /// The links with ready streams, which take turns so that no edge can delay the others.
     ready_links: VecDeque<LinkId>,
     needs_messages: bool,
+    waste_reporter: WasteReporter,
     /// The current batch, kept between calls for its capacity.
     fragments: Vec<Fragment>,
     reservations: Vec<Reservation>,
@@ -121,6 +123,7 @@ impl TagHandle {
             links: SlotMap::with_key(),
             ready_links: VecDeque::new(),
             needs_messages: false,
+            waste_reporter: WasteReporter::default(),
             fragments: Vec::new(),
             reservations: Vec::new(),
             splice_tags: Vec::new(),
@@ -287,7 +290,18 @@ impl TagHandle {
     /// Charges the stream's outage reserve to `permit`, and keeps it within what that grants.
     pub fn limit_outage_reserve(&mut self, id: StreamId, permit: Box<dyn ReservePermit>) {
         if let Some(stream) = find_stream(&mut self.links, id) {
-            stream.permit = Some(permit);
+            stream.set_permit(permit);
+        }
+    }
+
+    /// Records that the client will drain no more. Do not call it for a download that continues at
+    /// another origin, since that uses the tags which the edge holds.
+    pub fn report_client_close(&mut self, id: StreamId, now: Instant) {
+        let shared = &self.tagging.shared;
+        if let Some(stream) = find_stream(&mut self.links, id)
+            && let Some(abort) = stream.describe_abort(shared)
+        {
+            (self.waste_reporter).record_abort(abort, &shared.waste_limiter, now);
         }
     }
 
@@ -352,7 +366,10 @@ impl TagHandle {
     /// Claims that go backwards or exceed the emitted bytes are clamped.
     pub fn report_drained(&mut self, id: StreamId, drained: u64, now: Instant) {
         if let Some(stream) = find_stream(&mut self.links, id) {
-            self.needs_messages |= stream.handle_credit(drained, &self.tagging.shared, now);
+            let (shared, previous_length) = (&self.tagging.shared, stream.get_drained_length());
+            self.needs_messages |= stream.handle_credit(drained, shared, now);
+            let new_length = stream.get_drained_length() - previous_length;
+            (self.waste_reporter).record_drained(new_length, &shared.waste_limiter, now);
             if stream.has_inline_work() {
                 self.mark_ready(id);
             }

@@ -21,6 +21,7 @@ mod stream;
 mod task;
 #[cfg(test)]
 mod tests;
+mod waste;
 
 use std::{
     io,
@@ -45,6 +46,7 @@ use self::{
     executor::BulkExecutor,
     scheduler::{PerQueue, Queue, Scheduler},
     task::{BulkTask, ReadTask},
+    waste::WasteLimiter,
 };
 pub use cache::ChunkCache;
 pub use commitment::{Capacity, Commitment, LONG_DOWNLOAD_LENGTH};
@@ -101,6 +103,9 @@ pub struct TaggingConfig {
     /// The content that one connection's outage reserve covers at most.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub max_outage_reserve: ByteSize,
+    /// Bytes that may be tagged ahead for downloads that then abort, per 100 drained bytes. Beyond it,
+    /// downloads earn their outage reserve and lookahead more slowly.
+    pub max_waste_percent: u16,
     /// Any origin can continue the download of a file of at least this size. Its connection closes
     /// afterwards.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
@@ -114,6 +119,7 @@ impl Default for TaggingConfig {
             max_lookahead: ByteSize::mib(256),
             outage_reserve: Duration::from_mins(2),
             max_outage_reserve: ByteSize::gib(1),
+            max_waste_percent: 15,
             min_takeover_size: ByteSize::mib(128),
         }
     }
@@ -130,6 +136,7 @@ struct TaggingState {
     cache: Arc<ChunkCache>,
     config: TaggingConfig,
     descriptors: DescriptorTable,
+    waste_limiter: WasteLimiter,
     /// False in simulations, whose course must not depend on the page cache.
     has_inline_loads: bool,
     scheduler: Mutex<Scheduler>,
@@ -154,6 +161,7 @@ impl Tagging {
         let (read_sender, read_receiver) = crossbeam_channel::unbounded();
         let shared = Arc::new(TaggingState {
             descriptors: DescriptorTable::new(store.clone()),
+            waste_limiter: WasteLimiter::new(config.max_waste_percent),
             cache: ChunkCache::new(store, config.memory_cache_size.as_u64()).into(),
             config: config.clone(),
             has_inline_loads,

@@ -22,6 +22,7 @@ use super::{
     read_queue::ReadQueue,
     scheduler::Download,
     task::{ReadTask, Requester},
+    waste::{Abort, ClientGroup},
 };
 
 /// With this many undrained blob ranges, a stream waits for a credit before it starts another.
@@ -123,7 +124,8 @@ pub(super) struct Stream {
     drained_length: u64,
     pub meter: DrainMeter,
     /// Without one, only the configuration limits the outage reserve.
-    pub permit: Option<Box<dyn ReservePermit>>,
+    permit: Option<Box<dyn ReservePermit>>,
+    client_group: ClientGroup,
     /// The end position and pin of each blob range whose content the edge may still have to fetch.
     undrained_pins: VecDeque<(u64, BlobPin)>,
 }
@@ -157,8 +159,28 @@ impl Stream {
             drained_length: 0,
             meter,
             permit: None,
+            client_group: ClientGroup::default(),
             undrained_pins: VecDeque::new(),
         }
+    }
+
+    pub fn set_permit(&mut self, permit: Box<dyn ReservePermit>) {
+        self.client_group = ClientGroup::from_hash(permit.get_client_hash());
+        self.permit = Some(permit);
+    }
+
+    pub fn get_drained_length(&self) -> u64 {
+        self.drained_length
+    }
+
+    /// Returns `None` if the client has drained all output.
+    pub fn describe_abort(&self, shared: &TaggingState) -> Option<Abort> {
+        let remaining_length = self.queued_length - self.drained_length;
+        (remaining_length > 0).then(|| Abort {
+            group: self.client_group,
+            wasted_lengths: (self.meter.predict_undrained_lengths(&shared.config))
+                .map(|length| length.min(remaining_length)),
+        })
     }
 
     /// Has no effect on a sealed stream.
@@ -402,6 +424,7 @@ impl Stream {
     pub fn handle_credit(&mut self, drained: u64, shared: &TaggingState, now: Instant) -> bool {
         let drained = drained.min(self.position);
         self.meter.record_credit(drained, now);
+        self.meter.level = shared.waste_limiter.get_level(self.client_group);
         self.drained_length = self.drained_length.max(drained);
         if let Some(permit) = &mut self.permit {
             let reserve = self.meter.get_demand(&shared.config).outage_reserve;

@@ -68,3 +68,27 @@ fn stalled_and_aborted_downloads_get_only_their_share_of_outage_reserves() -> Re
     ensure!(other_length > 2 * UNRESERVED_LENGTH);
     Ok(())
 }
+
+#[test]
+fn aborts_from_many_prefixes_slow_the_growth_of_later_reserves() -> Result<()> {
+    let tagging = TaggingConfig {
+        outage_reserve: 3600 * SECOND,
+        ..TaggingConfig::default()
+    };
+    let site = Site::create(tagging, &[IMAGE_SIZE])?;
+    let mut world = World::start(&site, 0, &[1000])?;
+    let mut tagged_lengths = Vec::new();
+    for index in 0..20 {
+        let address = Ipv4Addr::new(198, 18, index, 1);
+        tagged_lengths.push(start_downloads(&mut world, address, 1)?);
+        world.clients[usize::from(index)].close();
+        world.run_for(SECOND)?;
+    }
+    // The base budget covers the first aborts.
+    ensure!(tagged_lengths[5] > 60 * MIB, "{tagged_lengths:?}");
+    ensure!(
+        tagged_lengths[19] < tagged_lengths[5] / 2,
+        "{tagged_lengths:?}"
+    );
+    Ok(())
+}

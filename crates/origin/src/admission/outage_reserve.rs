@@ -1,7 +1,8 @@
 //! Charges the tags of outage reserves, which occupy the uplink and then an edge's memory.
 
-use std::time::Instant;
+use std::{hash::BuildHasher, time::Instant};
 
+use rustc_hash::FxBuildHasher;
 use splitkey_tagging::ReservePermit;
 
 use super::{ClientShare, Resource::OutageReserve, budget::Charge};
@@ -37,6 +38,10 @@ impl OutageReservePermit {
 }
 
 impl ReservePermit for OutageReservePermit {
+    fn get_client_hash(&self) -> u64 {
+        FxBuildHasher.hash_one(self.client.prefix)
+    }
+
     fn get_max_length(&self) -> u64 {
         self.granted_length + STEP
     }

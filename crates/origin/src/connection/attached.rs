@@ -259,6 +259,9 @@ impl Attached {
         self.count_bytes(context);
         let handle = &mut context.environment.handle;
         let is_drained = self.is_content_drained(stream, handle);
+        if matches!(ending, Ending::ClosedByEdge) {
+            handle.report_client_close(stream, context.now);
+        }
         handle.close_stream(stream);
         let OutputLengths {
             queued,

@@ -301,6 +301,9 @@ impl Established {
                 ending
             }
         };
+        if let (Ending::ClosedByEdge, Some(stream)) = (ending, self.transport.get_stream()) {
+            (context.environment.handle).report_client_close(stream, context.now);
+        }
         let outcome = ending.to_outcome(is_stalled);
         let is_reset = matches!(ending, Ending::ClosedByEdge)
             && !self.input_window.has_ended
