@@ -1,4 +1,5 @@
-//! The origin's end of the relay links: worker threads that each own their links and connections.
+//! The origin's end of the relay links: shards that each own their links and connections, and the
+//! worker threads that run them.
 
 mod engine;
 mod epoch;
@@ -7,14 +8,17 @@ mod load;
 mod lookup;
 mod moderation;
 mod poller;
+mod pool;
 mod scheduler;
+mod shard;
 mod sink;
+mod utilization;
 mod worker;
 
 use std::{
     sync::{Arc, mpsc},
     task::Waker,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use splitkey_catalog::Catalog;
@@ -26,12 +30,17 @@ use splitkey_tls::SiteCertificates;
 use tokio::sync::oneshot;
 
 pub(crate) use self::load::LoadConfig;
-use self::worker::{Command, Worker};
 pub use self::{
     engine::{Engine, LinkIndex},
     epoch::{BarrierBatch, FinishedBarrier, InputClock, InputEpoch, PendingBarrier},
     link::LinkError,
     lookup::{LookupBatch, LookupResults},
+};
+use self::{
+    poller::{Poller, ShardWaker},
+    pool::Pool,
+    shard::{Command, Shard},
+    worker::Worker,
 };
 pub use crate::connection::Sha256Cache;
 use crate::{
@@ -48,7 +57,7 @@ pub(crate) const DRAIN_NOTICE_PERIOD: Duration = Duration::from_secs(2);
 /// How long a drain waits for a request that its client would not repeat after a close.
 pub(crate) const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// What every worker uses.
+/// What every shard uses.
 #[derive(Clone)]
 pub struct Dependencies {
     pub origin_name: Arc<str>,
@@ -66,18 +75,18 @@ pub struct Dependencies {
     pub token_signer: Arc<TokenSigner>,
 }
 
-/// The handle of the workers, which end when its last clone is dropped.
+/// The handle of the shards, which end when its last clone is dropped.
 #[derive(Clone)]
-pub(crate) struct Relay(Arc<Workers>);
+pub(crate) struct Relay(Arc<Shards>);
 
-struct Workers {
+struct Shards {
     mailboxes: Vec<(mpsc::Sender<Command>, Waker)>,
     admission: Admission,
     access_log: AccessLog,
     catalog: Catalog,
 }
 
-/// Starts `worker_count` threads. Must be called on a tokio runtime.
+/// Starts `worker_count` threads and as many shards. Must be called on a tokio runtime.
 pub(crate) fn start(
     dependencies: Dependencies,
     catalog: Catalog,
@@ -87,23 +96,36 @@ pub(crate) fn start(
     input_interval: Duration,
 ) -> anyhow::Result<Relay> {
     anyhow::ensure!(worker_count > 0, "worker_count must be at least 1");
-    let mut mailboxes = Vec::new();
-    for _ in 0..worker_count {
-        let (sender, receiver) = mpsc::channel();
-        let worker = Worker::new(
+    let pollers = (0..worker_count).map(|_| Poller::create());
+    let pollers = pollers.collect::<Result<Vec<_>, _>>()?;
+    let wakers = Arc::<[_]>::from_iter(pollers.iter().map(Poller::get_waker));
+    let (senders, receivers): (_, Vec<_>) = (0..worker_count).map(|_| mpsc::channel()).unzip();
+    let pool = Arc::new(Pool::new(wakers.clone(), senders));
+    let (mut mailboxes, now) = (Vec::new(), Instant::now());
+    for index in 0..worker_count {
+        let ((sender, receiver), waker) = (mpsc::channel(), ShardWaker::new(wakers.clone()));
+        mailboxes.push((sender, waker.clone().into()));
+        let (catalog, revoked_keys) = (catalog.clone(), credentials.subscribe_revocations());
+        let shard = Shard::new(
+            index,
             &dependencies,
-            catalog.clone(),
-            credentials.subscribe_revocations(),
+            catalog,
+            revoked_keys,
             receiver,
-            input_interval,
+            waker,
+            now,
         )?;
-        mailboxes.push((sender, worker.get_waker()));
-        let load_config = load_config.clone();
+        pool.send_shard(0, Box::new(shard));
+    }
+    // The first worker has all shards, so it starts only if the others have.
+    for (index, (poller, arrivals)) in pollers.into_iter().zip(receivers).enumerate().rev() {
+        let (pool, catalog, load_config) = (pool.clone(), catalog.clone(), load_config.clone());
+        let worker = Worker::new(index, pool, arrivals, poller, catalog, input_interval);
         std::thread::Builder::new()
             .name("origin-relay".into())
             .spawn(move || worker.run(load_config))?;
     }
-    Ok(Relay(Arc::new(Workers {
+    Ok(Relay(Arc::new(Shards {
         mailboxes,
         admission: dependencies.admission,
         access_log: dependencies.access_log,
@@ -112,7 +134,7 @@ pub(crate) fn start(
 }
 
 impl Relay {
-    /// Hands an edge's authenticated link to a worker, or closes it if the edge has too many or
+    /// Hands an edge's authenticated link to a shard, or closes it if the edge has too many or
     /// expects another cluster.
     pub fn accept_link(&self, identity: PeerIdentity, stream: ServerStream) {
         if let Err((_, cause)) = check_peer_cluster(&self.0.catalog.subscribe().borrow(), &identity)
@@ -144,43 +166,43 @@ impl Relay {
 
     /// Undoes [`Self::wait_for_requests`], unless a drain has begun.
     pub fn cancel_request_wait(&self) {
-        for worker_index in 0..self.0.mailboxes.len() {
-            self.send_command(worker_index, Command::CancelRequestWait);
+        for shard_index in 0..self.0.mailboxes.len() {
+            self.send_command(shard_index, Command::CancelRequestWait);
         }
     }
 
     /// Sends new connections to other origins and to the process that has taken over the port.
     /// With `barrier_source`, requests that clients would not repeat are still answered afterwards.
     pub fn announce_successor(&self, barrier_source: Option<&Successor>) {
-        for worker_index in 0..self.0.mailboxes.len() {
+        for shard_index in 0..self.0.mailboxes.len() {
             self.send_command(
-                worker_index,
+                shard_index,
                 Command::AnnounceSuccessor(barrier_source.cloned()),
             );
         }
     }
 
     /// Sends new connections to other origins, and returns when the responses in progress have
-    /// finished or moved. The workers have then ended.
+    /// finished or moved. The shards have then ended.
     pub async fn drain(&self) {
         self.run_command(Command::Drain).await;
         let access_log = self.0.access_log.clone();
         let _ = tokio::task::spawn_blocking(move || access_log.wait_until_written()).await;
     }
 
-    /// Returns when every worker has dropped its command's sender.
+    /// Returns when every shard has dropped its command's sender.
     async fn run_command(&self, create_command: fn(oneshot::Sender<()>) -> Command) {
-        let signals = (0..self.0.mailboxes.len()).map(|worker_index| {
+        let signals = (0..self.0.mailboxes.len()).map(|shard_index| {
             let (sender, receiver) = oneshot::channel();
-            self.send_command(worker_index, create_command(sender));
+            self.send_command(shard_index, create_command(sender));
             receiver
         });
         futures::future::join_all(signals).await;
     }
 
-    fn send_command(&self, worker_index: usize, command: Command) {
-        let (sender, waker) = &self.0.mailboxes[worker_index];
-        // A worker that has ended drops the command, which closes its link or ends its wait.
+    fn send_command(&self, shard_index: usize, command: Command) {
+        let (sender, waker) = &self.0.mailboxes[shard_index];
+        // A shard that has ended drops the command, which closes its link or ends its wait.
         if sender.send(command).is_ok() {
             waker.wake_by_ref();
         }

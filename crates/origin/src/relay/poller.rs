@@ -5,9 +5,9 @@ use std::{
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
-    task::{Wake, Waker},
+    task::Wake,
     time::{Duration, Instant},
 };
 
@@ -17,16 +17,65 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd};
 const WAKE_TOKEN: Token = Token(usize::MAX);
 
 /// Wakes the worker, with a system call only if it is asleep.
-struct WorkerWaker {
+pub(super) struct WorkerWaker {
     event: OwnedFd,
     is_notified: AtomicBool,
     is_asleep: AtomicBool,
 }
 
+impl WorkerWaker {
+    pub fn notify(&self) {
+        self.is_notified.store(true, SeqCst);
+        self.interrupt_sleep();
+    }
+
+    fn interrupt_sleep(&self) {
+        if self.is_asleep.swap(false, SeqCst) {
+            rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("the eventfd is open");
+        }
+    }
+}
+
 impl Wake for WorkerWaker {
     fn wake(self: Arc<Self>) {
-        if !self.is_notified.swap(true, SeqCst) && self.is_asleep.load(SeqCst) {
-            rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("the eventfd is open");
+        self.notify();
+    }
+}
+
+/// Asks for a turn of a shard. A worker checks the notifications of its shards after it has declared
+/// itself asleep, so none is lost, even if the shard moves meanwhile.
+pub(super) struct ShardWaker {
+    is_notified: AtomicBool,
+    worker_index: AtomicUsize,
+    workers: Arc<[Arc<WorkerWaker>]>,
+}
+
+impl ShardWaker {
+    pub fn new(workers: Arc<[Arc<WorkerWaker>]>) -> Arc<Self> {
+        Arc::new(Self {
+            is_notified: AtomicBool::new(false),
+            worker_index: AtomicUsize::new(0),
+            workers,
+        })
+    }
+
+    pub fn set_worker(&self, worker_index: usize) {
+        self.worker_index.store(worker_index, SeqCst);
+    }
+
+    pub fn is_notified(&self) -> bool {
+        self.is_notified.load(SeqCst)
+    }
+
+    pub fn take_notification(&self) -> bool {
+        self.is_notified() && self.is_notified.swap(false, SeqCst)
+    }
+}
+
+impl Wake for ShardWaker {
+    fn wake(self: Arc<Self>) {
+        if !self.is_notified.swap(true, SeqCst) {
+            self.workers[self.worker_index.load(SeqCst)].interrupt_sleep();
         }
     }
 }
@@ -58,11 +107,12 @@ impl Poller {
         self.links.registry()
     }
 
-    pub fn get_waker(&self) -> Waker {
-        self.waker.clone().into()
+    pub fn get_waker(&self) -> Arc<WorkerWaker> {
+        self.waker.clone()
     }
 
-    /// Waits for the links' `events`, the waker, the readability of `replies` or `timeout`.
+    /// Waits for the links' `events`, the waker, the readability of `replies` or `timeout`, unless
+    /// `has_notified_shard`.
     /// The links are ignored until `link_poll_time`, which also ends the wait.
     pub fn wait(
         &mut self,
@@ -70,9 +120,10 @@ impl Poller {
         replies: Option<BorrowedFd>,
         link_poll_time: Option<Instant>,
         mut timeout: Duration,
+        has_notified_shard: impl FnOnce() -> bool,
     ) {
         self.waker.is_asleep.store(!timeout.is_zero(), SeqCst);
-        if self.waker.is_notified.load(SeqCst) {
+        if self.waker.is_notified.load(SeqCst) || has_notified_shard() {
             timeout = Duration::ZERO;
         }
         events.clear();

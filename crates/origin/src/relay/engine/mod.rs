@@ -561,7 +561,9 @@ impl Engine {
         if now < self.tick_at {
             return Vec::new();
         }
-        self.tick_at = now + TICK_INTERVAL;
+        // The phase stays, so that the engines of one worker share a wake-up.
+        let phase = (now - self.tick_at).as_nanos() % TICK_INTERVAL.as_nanos();
+        self.tick_at = now + TICK_INTERVAL - Duration::from_nanos(phase as u64);
         self.measure_demand(now);
         let block_list = self.environment.client_controls.block_list.load_full();
         let has_new_blocks = !Arc::ptr_eq(

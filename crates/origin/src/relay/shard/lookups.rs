@@ -1,0 +1,59 @@
+//! A shard's lookups of blobs.
+
+use std::{
+    task::{Context, Poll},
+    time::Instant,
+};
+
+use futures::StreamExt;
+
+use super::Shard;
+use crate::relay::{
+    lookup::{LookupBatch, RemoteLookup},
+    moderation::Moderation,
+};
+
+/// While this many batches of lookups run, further lookups collect in the next batch.
+const MAX_LOOKUP_BATCH_COUNT: usize = 4;
+
+impl Shard {
+    pub(super) fn drive_lookups(&mut self, moderation: &Moderation, now: Instant) {
+        while let Some((_, batch)) = self.deferred_lookups.pop_front_if(|(time, _)| *time <= now) {
+            self.try_lookups(batch, None, now);
+        }
+        loop {
+            // A batch fails only when the runtime shuts down.
+            while let Poll::Ready(Some(Ok((results, remote_lookups)))) =
+                (self.lookups).poll_next_unpin(&mut Context::from_waker(&self.waker))
+            {
+                self.engine.complete_lookups(results, now);
+                let queries = remote_lookups.into_iter().map(RemoteLookup::run);
+                (self.remote_lookups).extend(queries.map(|query| self.runtime.spawn(query)));
+            }
+            while let Poll::Ready(Some(Ok(results))) =
+                (self.remote_lookups).poll_next_unpin(&mut Context::from_waker(&self.waker))
+            {
+                self.engine.complete_lookups(results, now);
+            }
+            if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
+                && let Some(batch) = self.engine.take_lookup_batch()
+            {
+                // The worker wakes then anyway, so a second attempt saves two wake-ups.
+                self.try_lookups(batch, moderation.get_next_read_time(now), now);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Lookups that need the disk wait until `retry_time`, or else run on a blocking thread.
+    fn try_lookups(&mut self, batch: LookupBatch, retry_time: Option<Instant>, now: Instant) {
+        let (results, remainder) = batch.try_run();
+        self.engine.complete_lookups(results, now);
+        match (remainder, retry_time) {
+            (Some(batch), Some(time)) => self.deferred_lookups.push_back((time, batch)),
+            (Some(batch), None) => (self.lookups).push(self.runtime.spawn_blocking(|| batch.run())),
+            (None, _) => {}
+        }
+    }
+}
