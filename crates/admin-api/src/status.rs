@@ -208,6 +208,8 @@ pub struct OriginStatus {
     pub disks: Vec<DiskStatus>,
     /// Why the blob store is unusable.
     pub disk_fault: Option<String>,
+    /// Its mean delay, if the other origins have recently found it slow.
+    pub answer_delay_seconds: Option<f64>,
 }
 
 impl OriginStatus {
@@ -271,6 +273,8 @@ pub struct Reply {
     pub latest_requests: Option<RequestSample>,
     pub disk_fault: Option<String>,
     pub standing: ClusterStanding,
+    /// The mean delays of the origins that this one has found slow, by name.
+    pub slow_origins: BTreeMap<String, Duration>,
     /// `None` if the origin is unreachable or runs release 0.4.0.
     pub storage: Option<StorageReport>,
 }
@@ -280,7 +284,17 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
     // Heartbeat ages are as of the replies, which a silent origin does not delay.
     let time = SystemTime::now();
     let fetch_report = |origin: Endpoint| async move {
-        let (report, evidence, health, history, latest_requests, disk_fault, standing, storage) = tokio::join!(
+        let (
+            report,
+            evidence,
+            health,
+            history,
+            latest_requests,
+            disk_fault,
+            standing,
+            storage,
+            slow_origins,
+        ) = tokio::join!(
             timeout(REPORT_TIMEOUT, client.invoke(GetReport, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetEvidence, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetHealth, &origin, &())),
@@ -295,6 +309,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 client.invoke(GetClusterStanding, &origin, &())
             ),
             timeout(REPORT_TIMEOUT, client.invoke(GetStorage, &origin, &())),
+            timeout(
+                REPORT_TIMEOUT,
+                splitkey_catalog::admin::list_slow_origins(client, &origin)
+            ),
         );
         let report = match report {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -309,6 +327,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             latest_requests: latest_requests.ok().and_then(Result::ok),
             disk_fault: disk_fault.ok().and_then(Result::ok).flatten(),
             standing: standing.ok().and_then(Result::ok).unwrap_or_default(),
+            slow_origins: slow_origins.ok().and_then(Result::ok).unwrap_or_default(),
             storage: storage.ok().and_then(Result::ok),
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
@@ -466,7 +485,7 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         counters: sum_counters(statistics.values().flatten().copied()),
         origins: replies
             .iter()
-            .map(|reply| describe_origin(reply, &history))
+            .map(|reply| describe_origin(reply, replies, &history))
             .collect(),
         last_minute,
         total,
@@ -509,7 +528,7 @@ fn find_lost_files(replies: &[Reply]) -> Option<LostFiles> {
     })
 }
 
-fn describe_origin(reply: &Reply, history: &RateHistory) -> OriginStatus {
+fn describe_origin(reply: &Reply, replies: &[Reply], history: &RateHistory) -> OriginStatus {
     let (origin, result, health) = (&reply.origin, &reply.report, reply.health.as_ref());
     let (state, error) = match result {
         Err(error) => ("unreachable", Some(error)),
@@ -537,6 +556,9 @@ fn describe_origin(reply: &Reply, history: &RateHistory) -> OriginStatus {
         unrepaired_blobs: health.map(|health| health.unrepaired.count),
         recent_requests: health.map(|health| health.recent_requests.clone()),
         disk_fault: reply.disk_fault.clone(),
+        answer_delay_seconds: (replies.iter())
+            .find_map(|other| other.slow_origins.get(&origin.name))
+            .map(Duration::as_secs_f64),
         disks: (reply.storage.as_ref()).map_or(Vec::new(), |storage| storage.disks.clone()),
         version: report.map(|report| report.version.clone()),
         sent_bytes_per_second: report.map_or(0.0, |report| report.rates.sent_bytes_per_second),

@@ -8,11 +8,11 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{Endpoint, resolver::wait_for_addresses};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Holds the result of each listed endpoint's last successful lookup.
@@ -28,7 +28,7 @@ impl AddressCache {
             join_all(endpoints.iter().map(|other| self.resolve_endpoint(other))).await;
             let refresh_time = Instant::now() + REFRESH_INTERVAL;
             while Instant::now() < refresh_time && list_endpoints() == endpoints {
-                sleep(CHECK_INTERVAL).await;
+                crate::wait_for_tick(CHECK_INTERVAL).await;
             }
         }
     }

@@ -32,6 +32,7 @@ pub mod rpc;
 mod size;
 mod supervision;
 mod tcp_option;
+mod tick;
 mod trust;
 
 pub use address_cache::AddressCache;
@@ -58,3 +59,4 @@ pub use resolver::{resolve_all_endpoints, resolve_endpoints};
 pub use size::deserialize_size;
 pub use supervision::{retain_blocking_threads, spawn_supervised};
 pub use tcp_option::{get_unacknowledged_length, set_tcp_option};
+pub use tick::{get_next_tick, wait_for_tick};

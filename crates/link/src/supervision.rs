@@ -31,7 +31,7 @@ pub fn retain_blocking_threads(runtime: &Handle) {
         // Keeps another thread to run the queued tasks.
         loop {
             tokio::task::spawn_blocking(|| ());
-            tokio::time::sleep(KEEP_ALIVE_INTERVAL).await;
+            crate::wait_for_tick(KEEP_ALIVE_INTERVAL).await;
         }
     });
 }

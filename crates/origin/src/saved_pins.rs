@@ -64,7 +64,16 @@ impl SavedPins {
     /// Never returns.
     pub async fn expire_pins(self: Arc<Self>, states: watch::Receiver<Arc<CatalogState>>) {
         loop {
-            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+            splitkey_link::wait_for_tick(EXPIRY_CHECK_INTERVAL).await;
+            // The locks may be held during file operations.
+            if self.pins.try_lock().is_some_and(|pins| pins.is_empty())
+                && self
+                    .handover
+                    .try_lock()
+                    .is_some_and(|handover| handover.is_none())
+            {
+                continue;
+            }
             let (saved_pins, state) = (self.clone(), states.borrow().clone());
             let _ = tokio::task::spawn_blocking(move || {
                 saved_pins.remove_expired_pins(&state);

@@ -85,7 +85,7 @@ impl DiskProbe {
 
     pub async fn probe_periodically(self) {
         loop {
-            tokio::time::sleep(IDLE_PROBE_INTERVAL).await;
+            splitkey_link::wait_for_tick(IDLE_PROBE_INTERVAL).await;
             self.start_probe();
         }
     }

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use splitkey_store::{BlobRef, BlobStore};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{
     Replicator,
@@ -100,7 +100,7 @@ pub(super) async fn send_holds_periodically(replicator: Replicator) {
     let restored = replicator.list_holds(None).await.unwrap_or_default();
     let (mut held, mut sent_at) = (Arc::new(restored), Instant::now());
     loop {
-        sleep(CHECK_INTERVAL).await;
+        splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
         if held.is_empty() && !replicator.0.inventory.has_known_missing() {
             continue;
         }

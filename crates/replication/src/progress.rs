@@ -85,10 +85,15 @@ impl Replicator {
 /// Finding a blob's paths walks the whole tree, which a request for the status cannot wait for.
 pub(super) async fn find_paths_periodically(replicator: Replicator) {
     loop {
+        splitkey_link::wait_for_tick(MIN_SEARCH_INTERVAL).await;
+        if replicator.0.unrepaired_blobs.lock().is_empty() {
+            *replicator.0.progress.unrepaired.lock() = UnrepairedBlobs::default();
+            continue;
+        }
         let start = Instant::now();
         let unrepaired = replicator.run_blocking(describe_unrepaired_blobs).await;
         *replicator.0.progress.unrepaired.lock() = unrepaired;
-        tokio::time::sleep(MIN_SEARCH_INTERVAL.max(SEARCH_PAUSE_FACTOR * start.elapsed())).await;
+        tokio::time::sleep(SEARCH_PAUSE_FACTOR * start.elapsed()).await;
     }
 }
 

@@ -5,8 +5,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::time::sleep;
-
 use super::{
     Replicator, audit::prepare_deletion, unreadable_packs::delete_unreadable_packs_periodically,
 };
@@ -28,7 +26,7 @@ async fn delete_blobs_periodically(replicator: Replicator) {
     let (mut version, mut takedowns, mut pending) = (0, BTreeSet::new(), Vec::new());
     let (mut commit_count, mut next_warning_at) = (0, Instant::now());
     loop {
-        sleep(TAKEDOWN_CHECK_INTERVAL).await;
+        splitkey_link::wait_for_tick(TAKEDOWN_CHECK_INTERVAL).await;
         let state = states.borrow().clone();
         if state.get_takedown_version() != version {
             pending.extend(state.get_takedowns().difference(&takedowns));

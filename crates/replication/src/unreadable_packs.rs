@@ -14,7 +14,7 @@ const CHECK_PAUSE_FACTOR: u32 = 20;
 
 pub(super) async fn delete_unreadable_packs_periodically(replicator: Replicator) {
     loop {
-        sleep(CHECK_INTERVAL).await;
+        splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
         let state = replicator.0.catalog.subscribe().borrow().clone();
         if !state.get_takedowns().is_empty()
             && let Err(error) = delete_unless_needed(&replicator).await

@@ -119,6 +119,7 @@ pub enum ProblemKind {
     LowDiskSpace,
     CatchingUp,
     MissingBlobs,
+    SlowMember,
     CutsDownloads,
     Down,
     OutOfDns,
@@ -227,6 +228,11 @@ impl ProblemKind {
                 Warning,
                 "These files have one copy less, and this origin answers 503 for them.",
                 "Check the origin's free disk space and its log.",
+            ),
+            Self::SlowMember => (
+                Warning,
+                "The origin does not lead, and leaves a read group of three or more. In a pair it delays its partner's requests.",
+                "Check the origin's CPU load and its packet loss. This warning outlasts the cause by 30 s or more.",
             ),
             Self::CutsDownloads => (
                 Warning,

@@ -28,6 +28,10 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
             let affects_clients = kind == ProblemKind::DiskFault && has_no_usable_disk;
             Problem::new(kind, name, message).with_severity_if(affects_clients, Severity::Degraded)
         }));
+        problems.extend(origin.answer_delay_seconds.map(|seconds| {
+            let message = format!("answers the other origins {:.0} ms late", seconds * 1e3);
+            Problem::new(ProblemKind::SlowMember, name, message)
+        }));
         let low_space = describe_low_space(&origin.disks);
         problems.extend(low_space.map(|text| Problem::new(ProblemKind::LowDiskSpace, name, text)));
         for certificate in &origin.certificates {

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::{
     catalog::Catalog,
     errors::{ProposeError, Reply},
-    messages::{LeaderRequest, Request},
+    messages::{LeaderRequest, PeerDelays, Request},
     node::Node,
     recovery::report::{find_cluster_report, list_diverged_origins},
     transport::{retry_until, run_with_timeout},
@@ -70,8 +70,9 @@ declare_rpcs! {
     "node-id": GetNodeId(()) -> NodeId;
     "recover-incarnation": RecoverIncarnation((NodeId, RecoveryOverride)) -> Recovered;
     "cancel": CancelRequest((RequestId, String)) -> ();
-    // Release 0.4.0 lacks this.
+    // Release 0.4.0 lacks these.
     "replace-site": ReplaceSite(u64) -> ClusterIdentity;
+    "slow-origins": GetSlowOrigins(()) -> PeerDelays;
 }
 
 /// One origin's survey of the cluster. It needs no quorum.
@@ -251,6 +252,9 @@ impl Catalog {
             self.create_route(ReplaceSite, |node, context, after_epoch| async move {
                 node.check_author(&context.author).await?;
                 node.replace_site(after_epoch).await
+            }),
+            self.create_route(GetSlowOrigins, |node, _, ()| async move {
+                Ok(node.list_slow_origins())
             }),
             self.create_route(GetNodeId, |node, _, ()| async move {
                 Ok(node.get_report()?.node_id)
@@ -593,4 +597,9 @@ pub async fn replace_site(
 /// Needs no quorum, so the groups may be out of date.
 pub async fn list_read_groups(client: &Client, origins: &[Endpoint]) -> anyhow::Result<GroupNames> {
     call_any_origin(client, origins, GetReadGroups, &()).await
+}
+
+/// Returns the origins that `origin`, as the leader, has recently found slow, each with its mean delay.
+pub async fn list_slow_origins(client: &Client, origin: &Endpoint) -> anyhow::Result<PeerDelays> {
+    call_origin(client, origin, GetSlowOrigins, &()).await
 }

@@ -1,6 +1,9 @@
 //! The requests between origins. postcard encodes by position, so new variants go last.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
@@ -8,6 +11,9 @@ use splitkey_link::{Endpoint, rpc::RequestId};
 
 use super::types::{LogId, NodeId, Proposal, Types, Vote};
 use crate::state::Command;
+
+/// By the name of an origin, how much later than its round trip its answers arrive on average.
+pub type PeerDelays = BTreeMap<String, Duration>;
 
 /// The reply to each request is a [`Reply`](super::errors::Reply).
 #[derive(Serialize, Deserialize)]
@@ -35,6 +41,10 @@ pub enum Request {
     HasSeenOtherCluster,
     /// Returns the identity on the origin's disk. Release 0.4.0 closes the connection at this request.
     GetClusterIdentity,
+    /// After the reply, the connection carries only `GetPosition`. Release 0.4.0 closes it at this request.
+    ServeBarrier,
+    /// Tells the leader which peers answer the sender late. Since catalog format 7.
+    ReportSlowPeers(PeerDelays),
 }
 
 /// Keeps the index of a variant that no supported release sends.

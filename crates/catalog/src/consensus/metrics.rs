@@ -11,6 +11,7 @@ pub struct Metrics {
     pub is_diverged: IntGauge,
     pub is_in_read_group: IntGauge,
     pub silent_read_groups: IntGauge,
+    pub slow_origins: IntGauge,
     pub election_timeout: Gauge,
     pub barrier_latency: Gauge,
     pub regional_barriers: IntCounter,
@@ -47,6 +48,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         silent_read_groups: create_gauge(
             "silent_read_groups",
             "On the leader, the read groups that block publishing",
+        ),
+        slow_origins: create_gauge(
+            "slow_origins",
+            "On the leader and a leader that handed over, the origins that answer late",
         ),
         election_timeout: create_seconds_gauge("election_timeout", "Election timeout in force"),
         barrier_latency: create_seconds_gauge(

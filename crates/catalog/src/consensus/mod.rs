@@ -37,6 +37,7 @@ mod read_groups;
 mod recovery;
 mod replacement;
 mod request_order;
+mod slow_members;
 mod upgrade;
 
 // What starts them.

@@ -1,7 +1,7 @@
 //! Carries openraft's requests over the [`Transport`].
 
 use std::{
-    os::fd::{AsFd, OwnedFd},
+    os::fd::AsFd,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -21,7 +21,7 @@ use openraft::{
         TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
-use rustix::net::{Shutdown, shutdown, sockopt::set_tcp_user_timeout};
+use rustix::net::sockopt::set_tcp_user_timeout;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_link::Endpoint;
 use tokio_util::io::SyncIoBridge;
@@ -32,7 +32,7 @@ use super::{
     metrics::METRICS,
     position::SharedPosition,
     storage::Applied,
-    transport::{Connection, Transport, run_with_timeout},
+    transport::{Connection, ShutdownOnDrop, Transport, run_with_timeout},
     types::{LogId, Member, NodeId, Types, Vote},
 };
 
@@ -103,15 +103,6 @@ pub struct PeerClient {
 
 fn convert_error(error: anyhow::Error) -> Unreachable<Types> {
     Unreachable::new(&AnyError::error(format!("{error:#}")))
-}
-
-/// Ends the I/O that another thread does on a socket.
-struct ShutdownOnDrop(OwnedFd);
-
-impl Drop for ShutdownOnDrop {
-    fn drop(&mut self) {
-        let _ = shutdown(&self.0, Shutdown::Both);
-    }
 }
 
 impl PeerClient {

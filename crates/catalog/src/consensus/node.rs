@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use splitkey_link::{ClusterIdentity, Credentials, Endpoint, rpc::RequestId};
 use tokio::{
     sync::{Mutex as AsyncMutex, watch},
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use super::{
@@ -23,13 +23,14 @@ use super::{
     network::Network,
     position::{Position, SharedPosition},
     silence::SilenceProbes,
+    slow_members::Verdicts,
     storage::{Applied, StateMachine, Storage},
     transport::Transport,
     types::{NodeId, RaftMetrics, Types, Vote, generate_node_id},
     view::ClusterView,
 };
 
-const SINGLE_ORIGIN_TICK_INTERVAL: Duration = Duration::from_secs(2);
+const SETTLED_TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
 
@@ -66,7 +67,7 @@ pub struct Node {
     pub silent_regions: Mutex<BTreeSet<String>>,
     pub position: SharedPosition,
     pub silence_probes: SilenceProbes,
-    start_time: std::time::Instant,
+    pub verdicts: Mutex<Verdicts>,
     election_timeout: Mutex<Duration>,
     /// The vote under which this origin last led, and when it was first seen leading under it.
     leadership_start: Mutex<Option<(Vote, std::time::Instant)>>,
@@ -109,7 +110,7 @@ impl Node {
             silence_probes: SilenceProbes::default(),
             change_lock: AsyncMutex::default(),
             silent_regions: Mutex::default(),
-            start_time: std::time::Instant::now(),
+            verdicts: Mutex::default(),
             view: watch::Sender::default(),
             blob_check: OnceLock::new(),
             blob_check_failure: Mutex::default(),
@@ -122,16 +123,22 @@ impl Node {
         })
     }
 
-    /// Waits for the next multiple of the heartbeat interval, so that all periodic tasks share one
-    /// wake-up of the thread. A single origin has no peer to watch and ticks rarely.
+    /// Paces the periodic tasks, which share one wake-up of the thread. They have work only on a leader
+    /// with peers, and on an origin that lacks a leader or is starting. Any other ticks rarely, and at
+    /// each change of its view.
     pub async fn wait_for_tick(&self) {
-        if self.is_only_member() && self.view.borrow().leader.is_some() {
-            let _ = timeout(SINGLE_ORIGIN_TICK_INTERVAL, self.view.subscribe().changed()).await;
-            return;
+        let mut views = self.view.subscribe();
+        let is_settled = views.borrow().leader.as_ref().is_some_and(|leader| {
+            self.is_only_member()
+                || *leader != self.endpoint.name && self.unchecked_incarnation.lock().is_none()
+        });
+        match is_settled {
+            true => tokio::select! {
+                () = splitkey_link::wait_for_tick(SETTLED_TICK_INTERVAL) => {}
+                _ = views.changed() => {}
+            },
+            false => splitkey_link::wait_for_tick(self.config.get_heartbeat_interval()).await,
         }
-        let interval = self.config.get_heartbeat_interval();
-        let phase = self.start_time.elapsed().as_nanos() % interval.as_nanos();
-        sleep(interval - Duration::from_nanos(phase as u64)).await;
     }
 
     pub fn is_only_member(&self) -> bool {

@@ -76,7 +76,7 @@ impl Node {
     /// Never returns.
     pub(super) async fn run_release_probes(&self) {
         loop {
-            tokio::time::sleep(PROBE_INTERVAL).await;
+            splitkey_link::wait_for_tick(PROBE_INTERVAL).await;
             self.probe_peer_releases().await;
         }
     }

@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio_util::io::SyncIoBridge;
 
 use super::{
+    barrier::Responder,
     errors::RequestError,
     messages::{IncarnationRequest, Request},
     network::AppendReply,
@@ -78,7 +79,18 @@ impl Node {
                 Request::AppendEntries(node_id, request) => {
                     appends.push_back(self.append_entries(node_id, request))
                 }
-                Request::GetPosition => send_reply(output, Ok(self.get_position())).await?,
+                Request::GetPosition => send_reply(output, Ok(self.barrier.answer_probe())).await?,
+                Request::ServeBarrier => {
+                    send_reply(output, Ok(())).await?;
+                    // While the process can create no thread, this loop answers the probes.
+                    if let Ok(responder) = Responder::spawn(self.barrier.clone()) {
+                        return responder.serve_connection(stream.into_inner()).await;
+                    }
+                }
+                Request::ReportSlowPeers(delays) => {
+                    self.record_delay_report(&peer_name, delays);
+                    send_reply(output, Ok(())).await?
+                }
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
                 Request::GetTime => send_reply(output, read_unix_time()).await?,
                 Request::HasSeenOtherCluster => send_reply(output, Ok(false)).await?,

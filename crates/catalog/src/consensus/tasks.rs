@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+use openraft::{Instant as _, LogIdOptionExt, async_runtime::WatchReceiver};
 use splitkey_link::Endpoint;
+use tokio::time::timeout;
 
 use super::{
     metrics::METRICS,
@@ -13,8 +14,6 @@ use super::{
     types::{generate_node_id, get_newest_members},
     view::ClusterView,
 };
-
-const SUPERVISION_TICK_COUNT: usize = 10;
 
 impl Node {
     /// Loads the storage and runs the background tasks. Never returns.
@@ -40,6 +39,9 @@ impl Node {
             self.run_rehearsal_marking(),
             self.run_read_groups(),
             self.run_leader_placement(),
+            self.run_delay_reports(),
+            self.run_slow_origin_checks(),
+            self.run_reachability_checks(),
             self.run_timeout_adjustment(),
         );
     }
@@ -117,7 +119,7 @@ impl Node {
             }
             let wait_for_leader_change = async {
                 while self.find_leader().map(|leader| leader.name) == self.view.borrow().leader {
-                    self.wait_for_tick().await;
+                    self.wait_for_leader_check().await;
                 }
             };
             tokio::select! {
@@ -133,13 +135,33 @@ impl Node {
         }
     }
 
+    /// Returns no later than [`Self::find_leader`] may have changed, give or take a heartbeat interval.
+    async fn wait_for_leader_check(&self) {
+        let Some(raft) = self
+            .get_raft()
+            .filter(|_| self.view.borrow().leader.is_some())
+        else {
+            return self.wait_for_tick().await;
+        };
+        let mut roles = raft.server_metrics();
+        drop(roles.borrow_and_update());
+        let contact_time = raft.metrics().borrow_watched().last_leader_contact;
+        let remaining = (contact_time.filter(|_| !raft.is_leader()))
+            .and_then(|time| self.get_election_timeout().checked_sub(time.elapsed()));
+        drop(raft);
+        if let Some(remaining) = remaining
+            && let Ok(Ok(())) | Err(_) = timeout(remaining, roles.changed()).await
+        {
+            return;
+        }
+        self.wait_for_tick().await
+    }
+
     /// Replaces an incarnation whose Raft has failed, and keeps connections open between members,
     /// so that an election waits for no handshake.
     async fn run_supervisor(&self) {
         loop {
-            for _ in 0..SUPERVISION_TICK_COUNT {
-                self.wait_for_tick().await;
-            }
+            splitkey_link::wait_for_tick(2 * self.config.election_timeout).await;
             let Some(raft) = self.get_raft() else {
                 continue;
             };

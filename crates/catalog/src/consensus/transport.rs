@@ -1,13 +1,14 @@
 //! Requests between origins: length-prefixed postcard messages on [`Protocol::Consensus`] streams.
 //! Concurrent requests use separate connections, so a heartbeat never queues behind bulk data.
 
-use std::{collections::HashMap, io, time::Duration};
+use std::{collections::HashMap, io, os::fd::OwnedFd, time::Duration};
 
 use anyhow::{Context, anyhow};
 use backon::{ConstantBuilder, Retryable};
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, SinkExt, StreamExt};
 use parking_lot::Mutex;
+use rustix::net::{Shutdown, shutdown};
 use serde::{Serialize, de::DeserializeOwned};
 use splitkey_link::{ClientStream, Credentials, Endpoint, Protocol, Role};
 use tokio::{
@@ -48,32 +49,39 @@ fn encode_payload(message: &impl Serialize) -> Bytes {
     payload.into()
 }
 
-fn decode_reply<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
-    Ok(decode_message::<Reply<T>>(payload)??)
-}
-
-/// Returns `message` with its length prefix, for a non-blocking socket.
+/// Returns `message` with its length prefix, for a socket that tokio does not own.
 pub fn frame_message(message: &impl Serialize) -> io::Result<BytesMut> {
     let mut frame = BytesMut::new();
     create_codec().encode(encode_payload(message), &mut frame)?;
     Ok(frame)
 }
 
-/// Removes the first reply from `input`, if it is complete.
-pub fn take_reply<T: DeserializeOwned>(
-    codec: &mut ReplyCodec,
-    input: &mut BytesMut,
-) -> anyhow::Result<Option<T>> {
-    let payload = codec.0.decode(input)?;
-    payload.map(|payload| decode_reply(&payload)).transpose()
-}
+/// Decodes the input of a socket that tokio does not own.
+pub struct MessageCodec(LengthDelimitedCodec);
 
-/// The state of [`take_reply`] between two reads.
-pub struct ReplyCodec(LengthDelimitedCodec);
-
-impl Default for ReplyCodec {
+impl Default for MessageCodec {
     fn default() -> Self {
         Self(create_codec())
+    }
+}
+
+impl MessageCodec {
+    /// Removes the first message from `input`, if it is complete.
+    pub fn take_message<T: DeserializeOwned>(
+        &mut self,
+        input: &mut BytesMut,
+    ) -> io::Result<Option<T>> {
+        let payload = self.0.decode(input)?;
+        payload.map(|payload| decode_message(&payload)).transpose()
+    }
+}
+
+/// Ends the I/O that another thread does on a socket.
+pub struct ShutdownOnDrop(pub OwnedFd);
+
+impl Drop for ShutdownOnDrop {
+    fn drop(&mut self) {
+        let _ = shutdown(&self.0, Shutdown::Both);
     }
 }
 

@@ -55,13 +55,6 @@ const MAX_FRAME_ALLOWANCE: u32 = 4 * MAX_REQUESTS_PER_CONNECTION;
 /// The period at which a connection is checked for a revocation and for stalled responses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Returns the next multiple of [`CHECK_INTERVAL`], so that all connections share one wake-up.
-fn get_next_check_time() -> tokio::time::Instant {
-    static EPOCH: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
-    let interval_count = EPOCH.elapsed().div_duration_f64(CHECK_INTERVAL).floor() + 1.0;
-    *EPOCH + CHECK_INTERVAL.mul_f64(interval_count)
-}
-
 /// The `route` label of the paths without a declaration.
 const UNDECLARED_LABEL: &str = "undeclared";
 
@@ -325,8 +318,8 @@ impl RpcServer {
                     serving.as_mut().poll(context)
                 }
             });
-            if let Ok(result) = tokio::time::timeout_at(get_next_check_time(), paced_serving).await
-            {
+            let check_time = crate::get_next_tick(CHECK_INTERVAL, tokio::time::Instant::now());
+            if let Ok(result) = tokio::time::timeout_at(check_time, paced_serving).await {
                 tracing::debug!(peer = %peer.name, ?result, "link connection closed");
                 return Ok(());
             }

@@ -111,7 +111,7 @@ impl Admission {
         let origin = self.origin.clone();
         spawn_supervised(async move {
             loop {
-                sleep(IDLE_REPORT_INTERVAL).await;
+                splitkey_link::wait_for_tick(IDLE_REPORT_INTERVAL).await;
                 origin.budgets.lock().update_held_amounts(Instant::now());
             }
         });

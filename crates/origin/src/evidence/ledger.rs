@@ -80,9 +80,13 @@ impl Ledger {
         let saver = ledger.clone();
         splitkey_link::spawn_supervised(async move {
             loop {
-                tokio::time::sleep(MIN_SAVE_INTERVAL).await;
-                let first_link = saver.evidence.first_link_signal.notified();
-                let _ = tokio::time::timeout(SAVE_INTERVAL - MIN_SAVE_INTERVAL, first_link).await;
+                let earliest_time = tokio::time::Instant::now() + MIN_SAVE_INTERVAL;
+                tokio::select! {
+                    () = splitkey_link::wait_for_tick(SAVE_INTERVAL) => {}
+                    () = saver.evidence.first_link_signal.notified() => {
+                        tokio::time::sleep_until(earliest_time).await
+                    }
+                }
                 saver.clone().save_counts().await;
             }
         });

@@ -61,7 +61,7 @@ impl Fleet {
         let (state, cluster) = (catalog.subscribe(), catalog.subscribe_cluster());
         splitkey_link::spawn_supervised(async move {
             loop {
-                tokio::time::sleep(UPDATE_INTERVAL).await;
+                splitkey_link::wait_for_tick(UPDATE_INTERVAL).await;
                 let mut registry = registry.lock();
                 registry.expire_edges(Instant::now());
                 registry.revoke_edges(state.borrow().get_revoked_edges());

@@ -45,7 +45,7 @@ pub(super) fn create_routes(catalog: Catalog) -> Routes {
 /// has never connected.
 pub(super) async fn record_connections(fleet: Fleet) {
     loop {
-        tokio::time::sleep(RECORD_INTERVAL).await;
+        splitkey_link::wait_for_tick(RECORD_INTERVAL).await;
         let mut edges = fleet.registry.lock().list_names();
         let state = fleet.state.borrow().clone();
         edges.retain(|edge| !(state.find_edge_record(edge)).is_some_and(|edge| edge.has_connected));

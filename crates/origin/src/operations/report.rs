@@ -26,7 +26,7 @@ use splitkey_link::{
 };
 use splitkey_replication::Replicator;
 use splitkey_tls::SiteCertificates;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Archive, window::AVERAGING_PERIOD};
 use crate::{
@@ -140,7 +140,7 @@ impl Reporter {
                     previous_time.replace(now).filter(|_| has_joined),
                     now,
                 );
-                sleep(SAMPLE_INTERVAL).await;
+                splitkey_link::wait_for_tick(SAMPLE_INTERVAL).await;
             }
         });
         Ok(())

@@ -124,7 +124,7 @@ impl Revocations {
                 (self.credentials)
                     .add_revocations(text.split_inclusive('\n').filter_map(parse_line));
             }
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
         }
     }
 
@@ -141,7 +141,7 @@ impl Revocations {
                 && !revocations.is_revoked(&peer)
                 && revocations.credentials.trusts_issuer(&peer)
             {
-                tokio::time::sleep(CHECK_INTERVAL).await;
+                splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
             }
             task.abort();
         });

@@ -153,7 +153,7 @@ impl Storage {
                 }
                 times.retain(|_, times| *times != [None; 2]);
                 exported_prefixes = times.into_keys().collect();
-                tokio::time::sleep(EXPORT_INTERVAL).await;
+                splitkey_link::wait_for_tick(EXPORT_INTERVAL).await;
             }
         });
         Ok(())

@@ -254,7 +254,7 @@ impl<D: Daemon> Process<D> {
         }
         let mut adopted = D::get_common_keys(&self.config).origins.to_vec();
         loop {
-            sleep(CREDENTIAL_POLL_INTERVAL).await;
+            splitkey_link::wait_for_tick(CREDENTIAL_POLL_INTERVAL).await;
             let Ok(config) = load_config(&self.file) else {
                 continue;
             };
@@ -273,7 +273,7 @@ impl<D: Daemon> Process<D> {
 
     async fn poll_credential_files(&self) {
         loop {
-            sleep(CREDENTIAL_POLL_INTERVAL).await;
+            splitkey_link::wait_for_tick(CREDENTIAL_POLL_INTERVAL).await;
             let config = self.load_current_config();
             let files = D::get_common_keys(&config).credentials;
             // The files are inconsistent while they are being copied.

@@ -11,12 +11,14 @@ use std::{
 };
 
 use super::{
+    delay::select_slow_peers,
     peer::Peer,
     rule::{is_fresh, is_regionally_fresh},
 };
 use crate::{
     consensus::{
         config::ConsensusConfig,
+        messages::PeerDelays,
         position::Position,
         types::{LogId, Membership, NodeId, get_voter_names},
     },
@@ -68,6 +70,8 @@ pub enum Action<Waiter> {
     Reconnect {
         peer: usize,
     },
+    /// The peers that answer much later than the others have changed, or their delays have.
+    SetSlowPeers(PeerDelays),
     /// A proof holds for the [`LocalState`] of the [`Driver::run`] that produced it.
     FinishRound(Vec<Waiter>, Verdict),
 }
@@ -113,6 +117,7 @@ pub struct Driver<Waiter> {
     rounds: VecDeque<Round<Waiter>>,
     actions: Vec<Action<Waiter>>,
     sequence: u64,
+    has_slow_peers: bool,
     /// The start of the latest round that a majority proved, on the lease's clock.
     lease_start_time: Option<Instant>,
     /// The time that [`Instant`] has not counted. The lease's clock is ahead by this much.
@@ -134,6 +139,7 @@ impl<Waiter> Driver<Waiter> {
             rounds: VecDeque::new(),
             actions: Vec::new(),
             sequence: 0,
+            has_slow_peers: false,
             lease_start_time: None,
             suspended_duration: Duration::ZERO,
             next_round_time: None,
@@ -192,6 +198,9 @@ impl<Waiter> Driver<Waiter> {
     /// `position` was sampled after the probe `sequence` was requested.
     pub fn handle_reply(&mut self, peer: usize, sequence: u64, position: Position, now: Instant) {
         self.peers[peer].record_reply(sequence, position.node_id, now);
+        if self.peers[peer].delays.record_reply(sequence, now) {
+            self.update_slow_peers();
+        }
         self.record_position(sequence, position);
         let rounds = (self.rounds.iter_mut()).take_while(|round| round.sequence <= sequence);
         for peers in rounds.filter_map(|round| round.awaited_peers.as_mut()) {
@@ -241,7 +250,11 @@ impl<Waiter> Driver<Waiter> {
         let start_time = self.next_round_time.filter(|_| self.has_queued_waiters());
         let sampling_time = (!self.peers.is_empty()).then_some(self.next_sampling_time);
         let times = [deadline, self.get_hedge_time(), start_time, sampling_time];
-        times.into_iter().flatten().min()
+        let series_times = self
+            .peers
+            .iter()
+            .map(|peer| peer.delays.get_next_probe_time());
+        times.into_iter().chain(series_times).flatten().min()
     }
 
     /// Returns how long a round for [`Scope::Responses`] takes while no `Prepare` is open.
@@ -264,6 +277,16 @@ impl<Waiter> Driver<Waiter> {
         peers.find(|peer| peer.name == name)?.get_silence(now)
     }
 
+    fn update_slow_peers(&mut self) {
+        let delays =
+            (self.peers.iter()).filter_map(|peer| Some((&peer.name, peer.delays.get_delay()?)));
+        let slow_peers = select_slow_peers(delays.collect()).into_iter();
+        let delays = PeerDelays::from_iter(slow_peers.map(|(name, delay)| (name.clone(), delay)));
+        if mem::replace(&mut self.has_slow_peers, !delays.is_empty()) || self.has_slow_peers {
+            self.actions.push(Action::SetSlowPeers(delays));
+        }
+    }
+
     fn has_queued_waiters(&self) -> bool {
         self.queued.iter().any(|batch| !batch.waiters.is_empty())
     }
@@ -284,7 +307,8 @@ impl<Waiter> Driver<Waiter> {
         voters.sort_by_key(|index| {
             let node_id = self.peers[*index].node_id;
             let can_vote = node_id.is_some_and(|node_id| self.voter_ids.contains(&node_id));
-            (!can_vote, get_latency(index))
+            let delay = self.peers[*index].delays.get_delay().unwrap_or_default();
+            (!can_vote, get_latency(index) + delay)
         });
         voters.truncate(self.required_voter_count);
         let latency = voters.iter().map(get_latency).max().unwrap_or_default();
@@ -349,6 +373,11 @@ impl<Waiter> Driver<Waiter> {
         }
     }
 
+    fn sample_delay(&mut self, peer: usize, now: Instant) {
+        self.peers[peer].delays.record_probe(self.sequence, now);
+        self.send_probe(peer, now);
+    }
+
     /// Asks every peer that can contribute to a proof.
     fn send_hedged_probes(&mut self, now: Instant) {
         for peer in self.select_peers(|peer| peer.is_voter || peer.group_member_id.is_some()) {
@@ -396,7 +425,13 @@ impl<Waiter> Driver<Waiter> {
                 Some(_) => self.start_round(Scope::Log, Batch::default(), local, now),
                 None => self.sequence += 1,
             }
-            (0..self.peers.len()).for_each(|peer| self.send_probe(peer, now));
+            (0..self.peers.len()).for_each(|peer| self.sample_delay(peer, now));
+        }
+        for peer in 0..self.peers.len() {
+            if (self.peers[peer].delays.get_next_probe_time()).is_some_and(|time| time <= now) {
+                self.sequence += 1;
+                self.sample_delay(peer, now);
+            }
         }
     }
 

@@ -2,10 +2,12 @@
 //! all callers share. The driver's *owner* waits for its replies and timers. That is the consensus
 //! thread, unless one handle is the only caller.
 
+mod delay;
 mod driver;
 mod ownership;
 mod peer;
 mod reply_watcher;
+mod responder;
 pub mod rule;
 #[cfg(test)]
 mod simulation;
@@ -29,9 +31,8 @@ use futures::{
     future::{Either, ready},
 };
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-pub use self::ownership::Caller;
 use self::{
     driver::{Action, Driver, LocalState, Scope, Verdict},
     ownership::Ownership,
@@ -41,10 +42,12 @@ use self::{
     suspension::ClockSample,
     timer::Timer,
 };
+pub use self::{ownership::Caller, responder::Responder};
 use super::{
     config::ConsensusConfig,
+    messages::PeerDelays,
     metrics::METRICS,
-    position::SharedPosition,
+    position::{Position, SharedPosition},
     storage::{Applied, StateStore},
     transport::Transport,
     types::get_newest_members,
@@ -64,6 +67,8 @@ pub struct Barrier {
     /// Copies of the driver's values. The lock of `state` is held during system calls.
     next_round_time: Mutex<Option<Instant>>,
     latency_microseconds: AtomicU64,
+    answered_probe_count: AtomicU64,
+    slow_peers: watch::Sender<PeerDelays>,
     consensus_wakeup: Notify,
 }
 
@@ -104,6 +109,8 @@ impl Barrier {
             }),
             next_round_time: Mutex::default(),
             latency_microseconds: AtomicU64::new(0),
+            answered_probe_count: AtomicU64::new(0),
+            slow_peers: watch::Sender::default(),
             consensus_wakeup: Notify::new(),
         })
     }
@@ -155,6 +162,21 @@ impl Barrier {
 
     pub fn get_latency(&self) -> Duration {
         Duration::from_micros(self.latency_microseconds.load(Relaxed))
+    }
+
+    /// Returns the answer to a probe that has been read.
+    pub fn answer_probe(&self) -> Position {
+        self.answered_probe_count.fetch_add(1, Relaxed);
+        *self.position.lock()
+    }
+
+    /// Grows at least once a second while any other origin can reach this voter.
+    pub fn count_answered_probes(&self) -> u64 {
+        self.answered_probe_count.load(Relaxed)
+    }
+
+    pub fn subscribe_slow_peers(&self) -> watch::Receiver<PeerDelays> {
+        self.slow_peers.subscribe()
     }
 
     pub fn get_longest_round_trip(&self) -> Option<Duration> {
@@ -237,6 +259,7 @@ impl Barrier {
             match action {
                 Action::SendProbe { peer, sequence } => sockets.send_probe(peer, sequence),
                 Action::Reconnect { peer } => sockets.close_connection(peer),
+                Action::SetSlowPeers(delays) => drop(self.slow_peers.send_replace(delays)),
                 Action::FinishRound(waiters, verdict) => finished_rounds.push((waiters, verdict)),
             }
         }

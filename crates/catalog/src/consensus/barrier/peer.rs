@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::delay::DelaySampler;
 use crate::consensus::types::NodeId;
 
 /// A round trip counts as sustained once this many samples in a row have shown it.
@@ -21,6 +22,7 @@ pub struct Peer {
     pub node_id: Option<NodeId>,
     /// The sequence number of the last probe.
     pub requested_sequence: u64,
+    pub delays: DelaySampler,
     /// The sequence number and time of one unanswered probe.
     timed_probe: Option<(u64, Instant)>,
     /// While it is connected, when the connection was made.
@@ -39,6 +41,7 @@ impl Peer {
 
     pub fn record_connection(&mut self, now: Instant) {
         self.connection_time = Some(now);
+        self.delays.record_connection();
     }
 
     /// Returns false if the probe was sent before.

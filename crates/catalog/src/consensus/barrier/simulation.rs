@@ -52,6 +52,9 @@ struct Simulation {
     /// The last index of each origin's log, which it reports as committed too.
     last_indexes: [usize; 6],
     silent_origins: BTreeSet<usize>,
+    /// It answers only in the last 30 ms of each 300 ms since the given time.
+    starved_origin: Option<(usize, Instant)>,
+    slow_peers: Vec<String>,
     /// By arrival time and order of sending, each with the origin that is not origin 0.
     messages: BTreeMap<(Instant, usize), (usize, Message)>,
     message_count: usize,
@@ -133,6 +136,8 @@ impl Simulation {
             applied_index: 0,
             last_indexes: [0; 6],
             silent_origins: BTreeSet::new(),
+            starved_origin: None,
+            slow_peers: Vec::new(),
             messages: BTreeMap::new(),
             message_count: 0,
             probe_counts: [0; 6],
@@ -146,7 +151,14 @@ impl Simulation {
 
     fn send_message(&mut self, origin: usize, message: Message) {
         self.message_count += 1;
-        let arrival_time = self.now + ROUND_TRIPS[origin] * MILLISECOND / 2;
+        let mut arrival_time = self.now + ROUND_TRIPS[origin] * MILLISECOND / 2;
+        if let (Some((starved_origin, start_time)), Message::Probe(_)) =
+            (self.starved_origin, &message)
+            && starved_origin == origin
+        {
+            let phase = (arrival_time - start_time).as_micros() as u64 % 300_000;
+            arrival_time += Duration::from_micros(270_000_u64.saturating_sub(phase));
+        }
         self.messages
             .insert((arrival_time, self.message_count), (origin, message));
     }
@@ -165,6 +177,7 @@ impl Simulation {
                     self.send_message(peer + 1, Message::Probe(sequence));
                 }
                 Action::Reconnect { peer } => self.send_message(peer + 1, Message::Connection),
+                Action::SetSlowPeers(delays) => self.slow_peers = delays.into_keys().collect(),
                 Action::FinishRound(calls, verdict) => {
                     for call in calls {
                         assert!(
@@ -322,6 +335,28 @@ fn open_prepare_or_silent_member_costs_one_round_trip_to_the_majority() {
         );
         assert_eq!(verdicts, [Verdict::ProvenByMajority]);
     }
+}
+
+#[test]
+fn starved_voter_is_reported_and_avoided_until_it_recovers() {
+    let mut simulation = Simulation::start(GroupLayout::default());
+    simulation.advance_time(20_000 * MILLISECOND);
+    assert!(simulation.slow_peers.is_empty());
+    simulation.starved_origin = Some((1, simulation.now));
+    simulation.advance_time(4000 * MILLISECOND);
+    assert_eq!(simulation.slow_peers, ["1"]);
+    let (duration, _) = simulation.measure_calls(Scope::Responses);
+    assert!(
+        duration <= 140 * MILLISECOND + BATCHING_DELAY,
+        "{duration:?}"
+    );
+    simulation.starved_origin = None;
+    simulation.advance_time(20_000 * MILLISECOND);
+    assert!(simulation.slow_peers.is_empty());
+    assert_eq!(
+        simulation.driver.estimate_latency(simulation.now),
+        MAJORITY_ROUND_TRIP
+    );
 }
 
 #[test]

@@ -21,9 +21,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::consensus::{
+    errors::Reply,
     messages::Request,
     position::Position,
-    transport::{ReplyCodec, Transport, frame_message, take_reply},
+    transport::{MessageCodec, Transport, frame_message, run_with_timeout},
 };
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,7 +35,7 @@ pub struct Connection {
     endpoint: Endpoint,
     stream: RelayStream,
     input: BytesMut,
-    codec: ReplyCodec,
+    codec: MessageCodec,
     unanswered_sequences: VecDeque<u64>,
     /// Dropping it makes the peer's task connect again.
     _close_signal: oneshot::Sender<()>,
@@ -71,9 +72,9 @@ impl Connection {
         while is_readable {
             is_readable =
                 self.stream.receive(&mut [0; 1024], &mut self.input)? || event.is_read_closed();
-            while let Some(position) = take_reply(&mut self.codec, &mut self.input)? {
+            while let Some(reply) = self.codec.take_message::<Reply<_>>(&mut self.input)? {
                 let sequence = self.unanswered_sequences.pop_front();
-                handle_reply(sequence.context("a reply has no probe")?, position);
+                handle_reply(sequence.context("a reply has no probe")?, reply?);
             }
         }
         Ok(())
@@ -90,8 +91,16 @@ async fn maintain_connection(
         .with_max_delay(MAX_RECONNECT_INTERVAL)
         .without_max_times();
     let connect = || async {
-        let stream = transport.connect(&endpoint).await?.into_inner();
-        anyhow::Ok(RelayStream::from_client(stream)?)
+        let mut connection = transport.connect(&endpoint).await?;
+        let request_responder = async {
+            connection.send_message(&Request::ServeBarrier).await?;
+            Ok(connection.receive_reply::<()>().await.is_ok())
+        };
+        if !run_with_timeout(transport.request_timeout, request_responder).await? {
+            // Release 0.4.0 has closed it. That answers probes on any connection.
+            connection = transport.connect(&endpoint).await?;
+        }
+        anyhow::Ok(RelayStream::from_client(connection.into_inner())?)
     };
     while let Ok(stream) = connect.retry(backoff).await {
         let (close_signal, closed) = oneshot::channel();
@@ -99,7 +108,7 @@ async fn maintain_connection(
             stream,
             endpoint: endpoint.clone(),
             input: BytesMut::new(),
-            codec: ReplyCodec::default(),
+            codec: MessageCodec::default(),
             unanswered_sequences: VecDeque::new(),
             _close_signal: close_signal,
         });

@@ -41,7 +41,7 @@ impl Node {
     }
 
     /// Returns the other voters that reach a majority and every read group.
-    async fn list_connected_voters(&self, metrics: &RaftMetrics) -> Vec<NodeId> {
+    pub async fn list_connected_voters(&self, metrics: &RaftMetrics) -> Vec<NodeId> {
         let membership = &metrics.membership_config;
         let voters = (membership.voter_ids())
             .filter(|voter| *voter != metrics.id && self.is_responsive(metrics, *voter));

@@ -361,7 +361,7 @@ impl Node {
         let membership = metrics.membership_config.membership();
         regions.retain(|node_id, _| membership.get_node(node_id).is_some());
         let member_timeout = MEMBER_TIMEOUT_FACTOR * self.get_election_timeout();
-        let known_regions = &*regions;
+        let (known_regions, slow_origins) = (&*regions, self.list_slow_origins());
         let candidates =
             get_newest_members(membership)
                 .into_values()
@@ -380,6 +380,7 @@ impl Node {
                         endpoint: member.endpoint.clone(),
                         health,
                         region: region.flatten(),
+                        is_slow: slow_origins.contains_key(&member.endpoint.name),
                     }
                 });
         let candidates = join_all(candidates).await;

@@ -19,10 +19,12 @@ pub struct Candidate {
     pub health: Health,
     /// Known if `health` is [`Health::CaughtUp`].
     pub region: Option<String>,
+    pub is_slow: bool,
 }
 
 /// An incarnation joins its region's group once it has caught up. An origin that falls behind or
 /// restarts stays as it is until it has caught up or is lost, so that a restart takes one change.
+/// Every barrier of a group waits for each member, so a slow one leaves if the group can spare it.
 pub fn plan_layout(
     current: &GroupLayout,
     candidates: impl IntoIterator<Item = Candidate>,
@@ -34,12 +36,13 @@ pub fn plan_layout(
             Some((region.clone(), member.clone()))
         })
     };
-    let mut next = GroupLayout::default();
+    let (mut next, mut slow_members) = (GroupLayout::default(), Vec::new());
     for Candidate {
         node_id,
         endpoint,
         health,
         region,
+        is_slow,
     } in candidates
     {
         let assignment = match health {
@@ -48,7 +51,15 @@ pub fn plan_layout(
             Health::Lost => None,
         };
         if let Some((region, member)) = assignment {
+            slow_members.extend(is_slow.then(|| (region.clone(), node_id)));
             next.groups.entry(region).or_default().push(member);
+        }
+    }
+    for (region, node_id) in slow_members {
+        if let Some(members) =
+            (next.groups.get_mut(&region)).filter(|members| members.len() > MIN_GROUP_SIZE)
+        {
+            members.retain(|member| member.node_id != node_id);
         }
     }
     next.groups

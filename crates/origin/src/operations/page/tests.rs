@@ -144,6 +144,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
             disk_fault: None,
             storage: Default::default(),
             standing: Default::default(),
+            slow_origins: Default::default(),
             origin: create_endpoint(index),
             health: Some(HealthReport::default()),
             history: rate_history,
