@@ -1,5 +1,6 @@
 //! A snapshot that loads can be queried, and its saved copy loads to the same state.
 
+use splitkey_catalog::catch_read_error;
 use splitkey_catalog::state::{CatalogPath, CatalogState, Change, Command, Content, PublicationId};
 use splitkey_store::BlobRef;
 
@@ -59,8 +60,10 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
 
 pub fn check_input(input: &[u8]) {
     if let Ok(state) = CatalogState::read_snapshot(input) {
-        for path in PATHS {
-            state.has_held_other_content(path);
+        // A page is decoded at its first use.
+        let _ = catch_read_error(|| PATHS.map(|path| state.has_held_other_content(path)));
+        if state.write_snapshot(std::io::sink()).is_err() {
+            return;
         }
         let reload =
             |snapshot: &[u8]| encode_state(&CatalogState::read_snapshot(snapshot).unwrap());

@@ -32,6 +32,8 @@ use crate::{
 /// Bytes of records in one transaction.
 const MAX_TRANSACTION_LENGTH: usize = 32 << 20;
 const MEMORY_STORE_CACHE_SIZE: usize = 256 << 20;
+/// Enough to notice a missing or old database. Each takes a read at the start.
+const MAX_CHECKED_ROOT_COUNT: usize = 64;
 const MAX_UNREADABLE_COUNT: usize = 1024;
 
 /// The records that the database lacks, in the order of their insertion. They are readable, so that a
@@ -132,12 +134,16 @@ impl PageStore {
         })
     }
 
-    /// Fails unless this store has the roots of `manifest`, but reads no page. Blocks.
+    /// Fails unless this store has the first roots of `manifest`, but reads no page. Blocks.
     pub fn load_value<T: DeserializeOwned>(self: &Arc<Self>, manifest: &Manifest) -> io::Result<T> {
         let _guard = self.collector.defer_start();
         // The next commit reads them too.
         let _ = self.database.as_ref().map(Database::load_counts);
-        for hash in BTreeSet::from_iter(manifest.list_roots()?) {
+        for hash in manifest
+            .list_roots()?
+            .into_iter()
+            .take(MAX_CHECKED_ROOT_COUNT)
+        {
             if !self.contains_page(hash)? {
                 return Err(describe_invalid_data(format_args!(
                     "page {hash:?} is missing"

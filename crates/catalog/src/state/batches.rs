@@ -1,8 +1,8 @@
-//! The framing of snapshots: postcard values in length-prefixed batches. No value spans two batches.
+//! The framing of snapshots in formats 1 to 6: postcard values in length-prefixed batches. No value spans two batches.
 
 use std::io::{self, Read, Write};
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 const BATCH_SIZE: usize = 256 * 1024;
 
@@ -38,11 +38,6 @@ impl<W: Write> BatchWriter<W> {
         }
         postcard::to_extend(value, &mut self.batch).map_err(describe_invalid_data)?;
         Ok(())
-    }
-
-    /// Writes a sequence of any length, which [`BatchReader::read_items`] reads.
-    pub fn write_items(&mut self, items: impl IntoIterator<Item: Serialize>) -> io::Result<()> {
-        (items.into_iter().map(Some).chain([None])).try_for_each(|item| self.write_value(&item))
     }
 
     fn write_batch(&mut self) -> io::Result<()> {
@@ -85,16 +80,5 @@ impl<R: Read> BatchReader<R> {
             postcard::take_from_bytes(&self.batch[self.offset..]).map_err(describe_invalid_data)?;
         self.offset = self.batch.len() - remaining.len();
         Ok(value)
-    }
-
-    /// `visit` may read the values that follow each item.
-    pub fn read_items<T: DeserializeOwned>(
-        &mut self,
-        mut visit: impl FnMut(&mut Self, T) -> io::Result<()>,
-    ) -> io::Result<()> {
-        while let Some(item) = self.read_value()? {
-            visit(self, item)?;
-        }
-        Ok(())
     }
 }

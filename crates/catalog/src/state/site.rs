@@ -11,7 +11,7 @@ use super::{
 };
 
 /// Cloning is O(1).
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Site {
     pub tree: Tree,
     pub former_contents: Arc<FormerContents>,

@@ -1,9 +1,9 @@
-//! Ordered map whose clones share unchanged chunks.
-//!
-//! Persistent maps from libraries allocate fixed-size nodes, which costs kilobytes for each of a
-//! mirror's many small directories. Chunks here are sized to their content.
+//! Ordered map in memory whose clones share unchanged chunks. A map that grows with the number of
+//! paths is a [`PagedMap`](splitkey_pages::PagedMap) instead.
 
 use std::{borrow::Borrow, cmp::Ordering, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Bytes that a change copies, besides the pointers to the chunks.
 const MAX_CHUNK_SIZE: usize = 2304;
@@ -26,6 +26,24 @@ impl<K: Ord + Clone, V: Clone + PartialEq> PartialEq for SortedMap<K, V> {
     fn eq(&self, other: &Self) -> bool {
         self.zip_unshared(other)
             .all(|(_, left, right)| left == right)
+    }
+}
+
+impl<K: Ord + Clone + Serialize, V: Clone + Serialize> Serialize for SortedMap<K, V> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Vec::from_iter(self.iter()).serialize(serializer)
+    }
+}
+
+impl<'de, K: Ord + Clone + Deserialize<'de>, V: Clone + Deserialize<'de>> Deserialize<'de>
+    for SortedMap<K, V>
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut map = Self::default();
+        for (key, value) in Vec::deserialize(deserializer)? {
+            map.insert(key, value);
+        }
+        Ok(map)
     }
 }
 

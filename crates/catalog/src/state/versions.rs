@@ -20,7 +20,7 @@ use super::{CatalogPath, ElapsedTime, Generation, Tree, sorted_map::SortedMap};
 /// The prefix of an archive, or `None` for the takedowns, which belong to none.
 pub type HistoryKey = Option<CatalogPath>;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum VersionContent {
     /// Has only the archive's own paths, and the parents of its prefix.
     Retained(Tree),
@@ -60,7 +60,7 @@ pub enum VersionRole {
     Expired,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Version {
     pub generation: u64,
     pub committed_at: ElapsedTime,
@@ -85,7 +85,7 @@ pub struct HistoryExpiry {
     pub generations: Vec<u64>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct History {
     pub generations: SortedMap<u64, Arc<Generation>>,
     /// Oldest first, and never empty. An archive that has ended stays until its versions have expired.
