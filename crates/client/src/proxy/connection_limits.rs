@@ -2,7 +2,11 @@
 
 use std::{collections::HashMap, net::IpAddr, sync::Arc};
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use futures::future::maybe_done;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::unconstrained,
+};
 
 use super::ProxyOptions;
 
@@ -25,8 +29,8 @@ pub(super) struct AcceptedConnection {
     address_permits: Arc<Semaphore>,
 }
 
-async fn acquire_permit(semaphore: &Semaphore) -> SemaphorePermit<'_> {
-    (semaphore.acquire().await).expect("the semaphore is never closed")
+async fn acquire_permit(semaphore: Arc<Semaphore>) -> OwnedSemaphorePermit {
+    (semaphore.acquire_owned().await).expect("the semaphore is never closed")
 }
 
 impl ConnectionLimits {
@@ -46,7 +50,7 @@ impl ConnectionLimits {
 
     /// While all permits are in use, further connections stay in the listener's backlog.
     pub async fn wait_for_capacity(&self) {
-        drop(acquire_permit(&self.total_permits).await);
+        drop(acquire_permit(self.total_permits.clone()).await);
     }
 
     /// Returns `None` if `address` has too many waiting connections.
@@ -62,11 +66,42 @@ impl ConnectionLimits {
 }
 
 impl AcceptedConnection {
+    /// Runs `serve` in a new task once the connection has its permits. They are requested before this
+    /// returns, because tasks start in any order, and an earlier connection must not wait for a later one.
     /// The address's permit comes first, so that a connection that waits for it delays no other address.
-    pub async fn acquire_permits(&self) -> [SemaphorePermit<'_>; 2] {
-        [
-            acquire_permit(&self.address_permits).await,
-            acquire_permit(&self.total_permits).await,
-        ]
+    pub async fn spawn_with_permits(self, serve: impl Future<Output = ()> + Send + 'static) {
+        let mut permits = Box::pin(maybe_done(unconstrained(async {
+            [
+                acquire_permit(self.address_permits).await,
+                acquire_permit(self.total_permits).await,
+            ]
+        })));
+        let _ = futures::poll!(&mut permits);
+        tokio::spawn(async move {
+            permits.as_mut().await;
+            serve.await;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On this runtime, no spawned task runs before the assertion.
+    #[tokio::test]
+    async fn permits_are_acquired_before_the_task_starts() {
+        let mut limits = ConnectionLimits::new(&ProxyOptions {
+            max_connections: 2,
+            ..ProxyOptions::default()
+        });
+        for expected_permit_count in [1, 0] {
+            let connection = limits.add_connection([127, 0, 0, 1].into()).unwrap();
+            connection.spawn_with_permits(async {}).await;
+            assert_eq!(
+                limits.total_permits.available_permits(),
+                expected_permit_count
+            );
+        }
     }
 }

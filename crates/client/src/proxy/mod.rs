@@ -93,10 +93,8 @@ pub async fn serve_with_options(
         };
         let pipeline = Pipeline::new(client.clone(), early_start_permits.clone());
         let options = options.clone();
-        tokio::spawn(async move {
-            let _permits = connection.acquire_permits().await;
-            serve_connection(socket, pipeline, &options).await;
-        });
+        let serve = async move { serve_connection(socket, pipeline, &options).await };
+        connection.spawn_with_permits(serve).await;
     }
 }
 
