@@ -63,7 +63,7 @@ A model that did not write the design attacked it on paper.
 
 On real processes, a revoked origin could replace the site ([X90](bugs/x90-revoked-origin-replaces-site.md)), a replaced majority confirmed publishes
 ([L100](bugs/l100-replaced-majority-confirms.md)), and a rehearsal blocked a recovery ([H190](bugs/h190-rehearsal-blocks-recovery.md)) and left its revocations behind
-([H191](bugs/h191-rehearsal-revocation-stays.md)). [W130](bugs/w130-new-edge-follows-test-cluster.md) and [X92](bugs/x92-unheard-revocation.md) are open.
+([H191](bugs/h191-rehearsal-revocation-stays.md)). A new edge followed a test cluster ([W130](bugs/w130-new-edge-follows-test-cluster.md)). [X92](bugs/x92-unheard-revocation.md) is open.
 
 Two suspicions were wrong. A test cluster at a voter's address counts as no copy, because it fetches blobs only from its own members. A new epoch cuts no
 download and prevents no move: the cuts in a first attempt were of a file below `tagging.min_takeover_size`.

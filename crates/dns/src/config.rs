@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration};
 
 use serde::Deserialize;
-use splitkey_link::{CredentialFiles, Endpoint};
+use splitkey_link::{CredentialFiles, Endpoint, cluster_follower::RecordPaths};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,8 +24,8 @@ pub struct DnsConfig {
 
 impl DnsConfig {
     /// A DNS server has no data directory, but renews its certificate in place.
-    pub fn get_cluster_record_path(&self) -> PathBuf {
-        self.credentials.certificate.with_extension("cluster-1")
+    pub fn get_cluster_record_paths(&self) -> RecordPaths {
+        RecordPaths::beside_certificate(&self.credentials)
     }
 }
 

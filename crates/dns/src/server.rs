@@ -91,7 +91,7 @@ impl DnsServer {
             settings: ArcSwap::new(Settings::load(config)?),
             table: ArcSwap::default(),
             cluster: ClusterFollower::open(
-                config.get_cluster_record_path(),
+                config.get_cluster_record_paths(),
                 &credentials,
                 config.origins.clone(),
                 true,

@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use splitkey_link::{CredentialFiles, Endpoint};
+use splitkey_link::{CredentialFiles, Endpoint, cluster_follower::RecordPaths};
 
 use crate::{cache::CacheConfig, control::ControlConfig, fill::FillConfig, relay::RelayConfig};
 
@@ -52,8 +52,11 @@ pub struct EdgeConfig {
 }
 
 impl EdgeConfig {
-    pub fn get_cluster_record_path(&self) -> PathBuf {
-        self.data_directory.join("cluster-1")
+    pub fn get_cluster_record_paths(&self) -> RecordPaths {
+        RecordPaths {
+            current: self.data_directory.join("cluster-1"),
+            ..RecordPaths::beside_certificate(&self.credentials)
+        }
     }
 }
 

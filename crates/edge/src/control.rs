@@ -77,7 +77,7 @@ impl Control {
     /// Must precede the edge's first connection to an origin.
     pub fn new(config: &EdgeConfig, credentials: &Credentials) -> Self {
         let cluster = ClusterFollower::open(
-            config.get_cluster_record_path(),
+            config.get_cluster_record_paths(),
             credentials,
             config.origins.clone(),
             config.control.discover_origins,

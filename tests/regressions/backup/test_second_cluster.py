@@ -113,7 +113,7 @@ def test_revoked_origin_cannot_replace_the_site():
         assert has_only_content(cluster, b"site", timeout), f"the edge serves {dict(count_responses(cluster))}"
 
 
-@pytest.mark.bug("W130", xfail=True)
+@pytest.mark.bug("W130")
 @pytest.mark.bug("W7", "--keep-record")
 def test_started_edge_prefers_the_site_to_a_test_cluster():
     """The test cluster runs on a removed machine that edge.toml still lists, and answers first.
@@ -136,6 +136,27 @@ def test_started_edge_prefers_the_site_to_a_test_cluster():
         assert has_only_content(cluster, b"site", TIMEOUT if keeps_record else 8), (
             f"the edge serves {dict(count_responses(cluster))}"
         )
+
+
+@pytest.mark.bug("W130", "--enrolled")
+def test_enrolled_edge_knows_the_site_before_its_first_start():
+    with ConsensusCluster(3) as cluster:
+        *members, spare = cluster.origins
+        (edge,) = cluster.edges
+        publish_package(cluster, b"site")
+        run_checked(cluster, "bootstrap")
+        run_checked(cluster, "origins remove", spare["name"])
+        config = isolate_origins(cluster, [spare])
+        cluster.start_node(spare)
+        result = run_checked(cluster, "bootstrap", "--first", config=config)
+        assert "will not name this cluster" in result.output
+        publish_package(cluster, b"test", config)
+        cluster.kill_node(edge)
+        output_directory = cluster.directory / "enrolled"
+        run_checked(cluster, "enroll", "new", "--region=r", "--address=127.0.0.1", "--output", output_directory)
+        shutil.copy(output_directory / "edge.cluster-1", Path(edge["config"]).parent)
+        start_edge_before_site(cluster, members, erases_disk=True)
+        assert has_only_content(cluster, b"site", TIMEOUT), f"the edge serves {dict(count_responses(cluster))}"
 
 
 @pytest.mark.bug("W7", "--test-cluster-copy")

@@ -57,6 +57,10 @@ impl FreshState {
         self.0.check_cluster(expected)
     }
 
+    pub fn get_checkpoint(&self) -> Option<splitkey_link::Checkpoint> {
+        self.0.get_checkpoint()
+    }
+
     pub fn get_log_history(&self) -> &LogHistory {
         &self.0.progress.history
     }

@@ -65,7 +65,7 @@ fn decode_identity(entry: &Entry) -> Option<ClusterIdentity> {
 }
 
 impl Applied {
-    fn get_checkpoint(&self) -> Option<Checkpoint> {
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
         let log_id = (*self.progress.membership.log_id())?;
         let position = LogPosition {
             recovery_id: self.progress.history.get_recovery_id(log_id)?,

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, ClusterMismatch, Endpoint, ExpectedCluster,
+    Checkpoint, ClusterMismatch, Endpoint, ExpectedCluster, Role,
     revocation::PollRevocations,
     rpc::{Route, Rpc},
 };
@@ -22,6 +22,7 @@ impl PollCluster {
 impl Rpc for PollCluster {
     const ROUTE: Route = Route {
         path: "/{role}/cluster",
+        roles: &[Role::Edge, Role::Steering, Role::Admin],
         ..PollRevocations::ROUTE
     };
     type Request = ClusterQuery;

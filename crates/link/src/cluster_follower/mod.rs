@@ -5,7 +5,7 @@ pub mod messages;
 mod record_file;
 mod state;
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -14,7 +14,7 @@ use self::{
     messages::{ClusterQuery, ClusterReport, PollCluster, PollMembers},
     state::{FollowerState, ReportOutcome},
 };
-pub use self::{record_file::read_record, state::ClusterRecord};
+pub use self::{record_file::RecordPaths, state::ClusterRecord};
 use crate::{
     Credentials, Endpoint, ExpectedCluster,
     rpc::{Client, Error},
@@ -28,7 +28,7 @@ const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct ClusterFollower {
     state: watch::Sender<FollowerState>,
-    record_path: PathBuf,
+    record_paths: RecordPaths,
     credentials: Credentials,
 }
 
@@ -36,17 +36,17 @@ impl ClusterFollower {
     /// Must precede the first connection of `credentials` to an origin. With `discovers_origins`, it
     /// also uses the members that are not among `configured_origins`.
     pub fn open(
-        record_path: PathBuf,
+        record_paths: RecordPaths,
         credentials: &Credentials,
         configured_origins: Vec<Endpoint>,
         discovers_origins: bool,
     ) -> Arc<Self> {
-        let record = read_record(&record_path);
+        let record = record_paths.read_record();
         let state = FollowerState::new(record, configured_origins, discovers_origins);
         credentials.require_cluster(state.create_requirement());
         Arc::new(Self {
             state: watch::Sender::new(state),
-            record_path,
+            record_paths,
             credentials: credentials.clone(),
         })
     }
@@ -113,7 +113,7 @@ impl ClusterFollower {
                     if std::mem::replace(&mut logged_mismatch, mismatch) != mismatch
                         && let Some(mismatch) = mismatch
                     {
-                        let record = self.record_path.display();
+                        let record = &self.record_paths;
                         tracing::warn!(%origin, %record, "not using the origin: {mismatch}");
                     }
                 }
@@ -150,14 +150,15 @@ impl ClusterFollower {
         loop {
             let change = states.wait_for(|FollowerState { record, .. }| {
                 record.checkpoint != saved_record.checkpoint
+                    || record.members.is_empty() != saved_record.members.is_empty()
                     || record.revoked_origins != saved_record.revoked_origins
             });
             let record = change.await.expect("`self` has the sender").record.clone();
-            let (path, content) = (self.record_path.clone(), record.clone());
-            let write = move || record_file::write_record(&path, &content);
+            let (paths, content) = (self.record_paths.clone(), record.clone());
+            let write = move || paths.write_record(&content);
             match tokio::task::spawn_blocking(write).await {
                 Ok(Err(error)) => {
-                    tracing::warn!("cannot write {:?}: {error}", self.record_path);
+                    tracing::warn!("cannot write {:?}: {error}", self.record_paths.current);
                     sleep(SAVE_RETRY_INTERVAL).await;
                 }
                 _ => saved_record = record,

@@ -1,16 +1,77 @@
 //! The file in which an edge or a DNS server keeps its [`ClusterRecord`] across restarts.
 
 use std::{
+    fmt,
     fs::{self, File},
     io::{self, Write},
-    path::Path,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
 };
 
 use super::ClusterRecord;
+use crate::{Checkpoint, CredentialFiles};
+
+/// Where a node keeps its record.
+#[derive(Clone)]
+pub struct RecordPaths {
+    pub current: PathBuf,
+    /// Names the site while `current` does not: on a new node, and after the loss of its disk.
+    /// It lies beside the node's certificate, and is written at enrollment or else by the node.
+    pub initial: PathBuf,
+}
+
+impl RecordPaths {
+    /// For a node without a data directory, and for an administrator.
+    pub fn beside_certificate(credentials: &CredentialFiles) -> Self {
+        let path = credentials.certificate.with_extension("cluster-1");
+        Self {
+            current: path.clone(),
+            initial: path,
+        }
+    }
+
+    pub fn read_record(&self) -> ClusterRecord {
+        match read_record(&self.current) {
+            record if record.checkpoint.is_some() || !self.initial.exists() => record,
+            _ => read_record(&self.initial),
+        }
+    }
+
+    /// Blocks.
+    pub fn write_initial_record(&self, checkpoint: Checkpoint) -> io::Result<()> {
+        let record = ClusterRecord {
+            checkpoint: Some(checkpoint),
+            ..ClusterRecord::default()
+        };
+        write_record(&self.initial, &record)
+    }
+
+    /// Blocks. The certificate's directory may be read-only, so the initial record is optional.
+    pub(super) fn write_record(&self, record: &ClusterRecord) -> io::Result<()> {
+        let result = write_record(&self.current, record);
+        let get_identity = |checkpoint: Checkpoint| checkpoint.identity;
+        if let Some(checkpoint) = record.checkpoint
+            && read_record(&self.initial).checkpoint.map(get_identity) != Some(checkpoint.identity)
+            && let Err(error) = self.write_initial_record(checkpoint)
+        {
+            tracing::info!("cannot write {:?}: {error}", self.initial);
+        }
+        result
+    }
+}
+
+impl fmt::Display for RecordPaths {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.current == self.initial {
+            true => write!(formatter, "{:?}", self.current),
+            false => write!(formatter, "{:?} and {:?}", self.current, self.initial),
+        }
+    }
+}
 
 /// Returns an empty record if the file is absent, unreadable or damaged. The node then follows the
 /// first cluster that answers, as a new one does.
-pub fn read_record(path: &Path) -> ClusterRecord {
+fn read_record(path: &Path) -> ClusterRecord {
     let record = fs::read(path).and_then(|content| {
         let (hash, encoding) = content.split_at(content.len().min(blake3::OUT_LEN));
         (postcard::from_bytes_exact(encoding).ok())
@@ -26,12 +87,14 @@ pub fn read_record(path: &Path) -> ClusterRecord {
 }
 
 /// Writes `BLAKE3 hash of the rest ‖ record`, atomically and durably. Blocks.
-pub fn write_record(path: &Path, record: &ClusterRecord) -> io::Result<()> {
+fn write_record(path: &Path, record: &ClusterRecord) -> io::Result<()> {
     let encoding = postcard::to_vec(record).expect("the record has a postcard encoding");
     let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(Path::new("/"));
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(&[blake3::hash(&encoding).as_bytes(), &encoding[..]].concat())?;
+    // An administrator's record is copied to machines where another user reads it.
+    (file.as_file()).set_permissions(fs::Permissions::from_mode(0o644))?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
     File::open(directory)?.sync_all()

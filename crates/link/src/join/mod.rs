@@ -23,7 +23,7 @@ pub use self::{
     token::{Secret, SecretHash, Token},
 };
 use crate::{
-    Endpoint, Role, create_crypto_provider,
+    Checkpoint, Endpoint, Role, create_crypto_provider,
     resolver::{connect_to_any, resolve_address},
 };
 
@@ -46,6 +46,8 @@ pub struct JoinGrant {
     pub certificate_pem: String,
     /// Every CA that the origin trusts.
     pub ca_certificate_pem: String,
+    /// Of the cluster that knew the token.
+    pub checkpoint: Option<Checkpoint>,
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]

@@ -3,7 +3,9 @@ use std::time::Duration;
 use splitkey_catalog::admin::{SiteHistory, replace_site};
 
 use crate::{
-    admin::{Admin, AdminArguments},
+    admin::{Admin, AdminArguments, AdminConfig},
+    config::load_config,
+    enrollment::record_bootstrapped_site,
     first_bootstrap::bootstrap_cluster,
 };
 
@@ -48,6 +50,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "Edges and DNS servers that follow another cluster refuse this one until you run \
              `splitkey recover --accept-data-loss --replace-site`."
         );
+    }
+    let config: AdminConfig = load_config(&arguments.admin.config)?;
+    if let Err(error) = record_bootstrapped_site(&admin, &config.credentials).await {
+        tracing::warn!("`enroll` will not name this cluster to new nodes: {error:#}");
     }
     Ok(())
 }

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     config::{get_credential_paths_mut, load_config, parse_duration},
-    enrollment::{EDGE_CONFIG_FILE, write_edge_config},
+    enrollment::{EDGE_CONFIG_FILE, record_site, write_edge_config},
     files::{PUBLIC_MODE, SECRET_MODE, write_file_durably},
     issuance::get_credential_files,
     renewal::replace_certificate,
@@ -85,6 +85,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     write_file_durably(&files.ca_certificate, grant.ca_certificate_pem, PUBLIC_MODE)?;
     replace_certificate(&files, &grant.certificate_pem)?;
+    if let Some(checkpoint) = grant.checkpoint {
+        record_site(&files, checkpoint)?;
+    }
     if !has_config {
         write_edge_config(directory, &token.edge, &token.origins, placement)?;
     }

@@ -11,7 +11,7 @@ use crate::{
     config::load_config,
     enrollment::{
         Enrollment, ORIGIN_LINK_PORT, PlacementArguments, PreviousEnrollment, RoleArgument,
-        create_private_directory, parse_address, parse_name,
+        copy_site_record, create_private_directory, parse_address, parse_name,
     },
     issuance::{DEFAULT_LIFETIME, get_credential_files, get_site_directory, load_authority},
 };
@@ -58,8 +58,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let site_directory = get_site_directory(&arguments.config);
     let role = Role::from(arguments.role);
     let previous = PreviousEnrollment::load(&arguments.config, role, name)?;
+    let admin_config: AdminConfig = load_config(&arguments.config)?;
     let mut enrollment = Enrollment {
-        origins: load_config::<AdminConfig>(&arguments.config)?.origins,
+        origins: admin_config.origins,
         authority: load_authority(site_directory)?,
         lifetime: (arguments.lifetime.or(previous.find_lifetime())).unwrap_or(DEFAULT_LIFETIME),
     };
@@ -125,6 +126,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             String::new()
         }
     };
+    if matches!(role, Role::Edge | Role::Steering) {
+        copy_site_record(&admin_config.credentials, directory, role)?;
+    }
     previous.replace_record(&read_pem(
         &directory.join(get_credential_files(role).certificate),
     )?)?;

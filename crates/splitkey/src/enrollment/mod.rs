@@ -2,6 +2,7 @@
 
 mod arguments;
 mod previous;
+mod site_record;
 
 use std::{
     fs::DirBuilder,
@@ -14,6 +15,7 @@ use std::{
 use anyhow::{Context, ensure};
 pub use arguments::{PlacementArguments, RoleArgument};
 pub use previous::{PreviousEnrollment, list_enrolled_edges};
+pub use site_record::{copy_site_record, record_bootstrapped_site, record_site};
 use splitkey_link::{Authority, Endpoint, Grant, Placement, Role, validate_name};
 
 use crate::{

@@ -75,6 +75,7 @@ impl Issuer {
         Ok(JoinGrant {
             certificate_pem,
             ca_certificate_pem: authority.certificate_pem().into(),
+            checkpoint: state.get_checkpoint(),
         })
     }
 }

@@ -1,14 +1,12 @@
 //! Checks that the nodes agree on which cluster is the site.
 
-use std::path::Path;
-
 use futures::future::join_all;
 use splitkey_admin_api::{problems::ProblemKind, status::SiteStatus};
 use splitkey_link::{
     Endpoint,
     cluster_follower::{
+        RecordPaths,
         messages::{ClusterQuery, PollCluster},
-        read_record,
     },
     rpc,
 };
@@ -24,9 +22,9 @@ pub async fn check_record(
     findings: &mut Findings,
     client: &rpc::Client,
     origins: &[Endpoint],
-    record_path: &Path,
+    record_paths: &RecordPaths,
 ) {
-    let record = read_record(record_path);
+    let record = record_paths.read_record();
     let Some(followed) = record.checkpoint.map(|checkpoint| checkpoint.identity) else {
         return;
     };
@@ -51,7 +49,7 @@ pub async fn check_record(
                 });
             let message = format!(
                 "refusing {actual}: {mismatch}. If that is meant to be the site, run `splitkey recover \
-                 --accept-data-loss --replace-site` on it; to move only this node, stop it and delete {record_path:?}"
+                 --accept-data-loss --replace-site` on it; to move only this node, stop it and delete {record_paths}"
             );
             findings.report(
                 Severity::Failure,

@@ -116,8 +116,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Role::Edge => {
             let edge_config: EdgeConfig = load_config(file)?;
-            let record_path = edge_config.get_cluster_record_path();
-            cluster::check_record(&mut findings, &client, &config.origins, &record_path).await;
+            let record_paths = edge_config.get_cluster_record_paths();
+            cluster::check_record(&mut findings, &client, &config.origins, &record_paths).await;
             let max_connections = edge_config.relay.max_connections as u64;
             check_descriptor_limit(
                 &mut findings,
@@ -131,8 +131,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Role::Steering => {
             let dns_config: splitkey_dns::DnsConfig = load_config(file)?;
-            let record_path = dns_config.get_cluster_record_path();
-            cluster::check_record(&mut findings, &client, &config.origins, &record_path).await;
+            let record_paths = dns_config.get_cluster_record_paths();
+            cluster::check_record(&mut findings, &client, &config.origins, &record_paths).await;
             regions::check_regions(&mut findings, &client, &dns_config).await;
             check_start::<splitkey_dns::DnsServer>(file, &credentials).await
         }
