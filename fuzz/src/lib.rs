@@ -2,6 +2,7 @@
 //! `fuzz/run` drives one with libFuzzer; the test runs all of them on seeded mutations.
 
 mod catalog_snapshot;
+mod change_list;
 mod cidr_map;
 mod client_rules;
 mod expected_cluster;
@@ -28,7 +29,7 @@ macro_rules! list_targets {
     };
 }
 
-pub static TARGETS: [Target; 10] = list_targets!(catalog_snapshot cidr_map client_rules expected_cluster frames http_request join_token manifest network_list verified_stream);
+pub static TARGETS: [Target; 11] = list_targets!(catalog_snapshot change_list cidr_map client_rules expected_cluster frames http_request join_token manifest network_list verified_stream);
 
 #[test]
 fn targets_hold_on_mutations_of_their_seeds() {

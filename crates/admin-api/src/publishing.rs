@@ -178,7 +178,7 @@ define_requests! {
     "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
     /// Returns the blobs to upload: those that this origin lacks, and the unconfirmed ones.
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
-    /// Counts the copies of the files directly in the directories `paths`. Release 0.4.0 lacks it.
+    /// Counts the copies of the files at `paths`, or directly in them. Release 0.4.0 lacks it.
     "copies": CheckCopies { generation: u64, paths: Vec<CatalogPath> } -> CopyCheck;
     /// Like [`CheckCopies`], for the retained blobs that this origin lacks. Adds the unconfirmed ones.
     "lost": GetLostBlobs {} -> Vec<BlobRef>;

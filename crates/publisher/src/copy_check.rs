@@ -7,18 +7,35 @@ use splitkey_admin_api::publishing::{
     BATCH_LENGTH, CheckCopies, CopyCheck, GetLostBlobs, GetTakedowns,
 };
 use splitkey_catalog::state::Content;
+use splitkey_store::BlobRef;
 
 use super::{
     Plan, Planner, PublishError, Result, session::QUERY_CONCURRENCY, source::SourceDirectory,
 };
 
 impl Planner<'_> {
-    /// Examines the files that are published in `directories`. The result is for [`Plan::add_uploads`].
-    pub async fn check_copies(self, directories: &[SourceDirectory]) -> Result<CopyCheck> {
-        let requests = Vec::from_iter(directories.chunks(BATCH_LENGTH).map(|batch| {
+    /// Returns the files that are published in `directories` and short of copies. With `is_partial`, it
+    /// examines only the paths of their `children`.
+    pub(super) async fn check_copies(
+        self,
+        directories: &[SourceDirectory],
+        is_partial: bool,
+    ) -> Result<Vec<BlobRef>> {
+        let mut paths = Vec::new();
+        for directory in directories {
+            match is_partial {
+                true => paths.extend(
+                    (directory.children.iter())
+                        .filter(|child| child.content.as_blob().is_some())
+                        .flat_map(|child| directory.catalog_path.join(&child.name)),
+                ),
+                false => paths.push(directory.catalog_path.clone()),
+            }
+        }
+        let requests = Vec::from_iter(paths.chunks(BATCH_LENGTH).map(|batch| {
             self.session.call(CheckCopies {
                 generation: self.generation,
-                paths: Vec::from_iter(batch.iter().map(|directory| directory.catalog_path.clone())),
+                paths: batch.to_vec(),
             })
         }));
         let mut replies = futures::stream::iter(requests).buffer_unordered(QUERY_CONCURRENCY);
@@ -33,14 +50,17 @@ impl Planner<'_> {
             }
             check.blobs_to_upload.extend(reply?.blobs_to_upload);
         }
-        Ok(check)
+        Ok(check.blobs_to_upload)
     }
 }
 
 impl Plan {
-    /// Adds the files of `directories` that `check` has found to be short of copies.
-    pub fn add_uploads(&mut self, check: CopyCheck, directories: &[SourceDirectory]) {
-        let mut blobs: HashSet<_> = check.blobs_to_upload.into_iter().collect();
+    /// Adds the files of `directories` that have one of `blobs`.
+    pub(super) fn add_uploads(
+        &mut self,
+        mut blobs: HashSet<BlobRef>,
+        directories: &[SourceDirectory],
+    ) {
         if blobs.is_empty() {
             return;
         }

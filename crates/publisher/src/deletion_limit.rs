@@ -47,6 +47,16 @@ impl FileTotals {
         self.symlink_count += u64::from(matches!(content, Content::Symlink(_)));
     }
 
+    pub fn add_totals(&mut self, other: Self) {
+        self.count += other.count;
+        self.size = self.size.saturating_add(other.size);
+        self.symlink_count += other.symlink_count;
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.count > 0
+    }
+
     /// Each test is made with and without this, so that remaining symlinks hide no loss of files.
     fn include_symlinks(self) -> Self {
         Self {
@@ -101,8 +111,8 @@ pub(super) fn check_deletion(
         return Ok(());
     }
     let removed = sum_contents(withdrawn.iter().map(|(_, entry)| &entry.content));
-    let children = directories.iter().flat_map(|directory| &directory.children);
-    let remaining = sum_contents(children.map(|child| &child.content));
+    let mut remaining = FileTotals::default();
+    (directories.iter()).for_each(|directory| remaining.add_totals(directory.sum_files()));
     let reason = match limit.max_file_count {
         Some(limit) => (total.count > limit).then(|| format!("more than --max-delete {limit}")),
         None => describe_lost_mount(withdrawn, &limit.lost_mount_points)
@@ -163,11 +173,11 @@ fn describe_emptied_directory(
         .iter()
         .flat_map(|directory| &directory.skipped_children))
     .filter_map(|(path, reason)| {
-        (*reason == SkipReason::PrivateAndEmpty).then_some((path, &[][..]))
+        (*reason == SkipReason::PrivateAndEmpty).then_some((path, FileTotals::default()))
     });
     let listings = directories
         .iter()
-        .map(|directory| (&directory.catalog_path, &directory.children[..]));
+        .map(|directory| (&directory.catalog_path, directory.sum_files()));
     let listings = Vec::from_iter(listings.chain(private_directories));
     // The removed and the remaining files at any depth.
     let mut totals: HashMap<_, [FileTotals; 2]> = (listings.iter())
@@ -183,9 +193,7 @@ fn describe_emptied_directory(
     let mut description = None;
     for (path, children) in listings.into_iter().rev() {
         let [removed, mut remaining] = totals[path];
-        for child in children {
-            remaining.add_content(&child.content);
-        }
+        remaining.add_totals(children);
         let without_symlinks = [removed, remaining, prefix];
         for [removed, remaining, prefix] in [
             without_symlinks,
@@ -214,9 +222,7 @@ fn describe_emptied_directory(
             .split_last()
             .and_then(|(parent, _)| totals.get_mut(&parent))
         {
-            in_parent.count += remaining.count;
-            in_parent.symlink_count += remaining.symlink_count;
-            in_parent.size = in_parent.size.saturating_add(remaining.size);
+            in_parent.add_totals(remaining);
         }
     }
     description
@@ -263,12 +269,7 @@ fn describe_missing_directory(
     let remaining_series: HashSet<_> = new_sizes.keys().filter_map(get_series_key).collect();
     // Such a parent is the mount point, which `describe_emptied_directory` names.
     let empty_directories: HashSet<_> = (directories.iter())
-        .filter_map(|directory| {
-            directory
-                .children
-                .is_empty()
-                .then_some(&directory.catalog_path)
-        })
+        .filter_map(|directory| directory.is_empty().then_some(&directory.catalog_path))
         .collect();
     let ((_, path), _) = missing.iter().find(|((parent, path), removed)| {
         removed.is_large_directory(prefix)

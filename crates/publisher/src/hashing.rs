@@ -2,11 +2,12 @@
 
 use std::{
     collections::HashMap,
-    fs::{self, File},
-    io,
+    fs::File,
+    io::{self, Read},
     ops::Range,
     os::unix::{ffi::OsStrExt, fs::FileExt},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
@@ -34,18 +35,27 @@ const READ_SIZE: u64 = 256 << 10;
 /// One thread reads at least this much in sequence, which keeps rotating disks efficient.
 const SEQUENTIAL_SIZE: u64 = 64 << 20;
 
-/// The cache file is the BLAKE3 hash of its records, then the records in order. A record is a
+/// The cache file is the BLAKE3 hash of its records, then the records. A record is a
 /// [`CacheKey`] and a content hash.
 type CacheRecord = [u8; 48];
 type CacheKey = [u8; 16];
 
 pub struct Hasher {
-    cache_path: Option<PathBuf>,
+    /// `None` for a hasher that sees only part of a directory, whose cache it must not replace.
+    cache: Option<CacheLocation>,
+    /// Sorted.
     records: Vec<CacheRecord>,
+    /// For each of `records`, whether the current scan has found its file.
+    is_found: Vec<AtomicBool>,
+    new_records: Vec<CacheRecord>,
+    last_checkpoint: Instant,
     /// A file that the cache lacks has probably changed, so its SHA-256 is computed in the same
     /// read. With `--checksum`, most have not.
     computes_sha256: bool,
 }
+
+/// The result of [`find_cache_path`].
+struct CacheLocation(Option<PathBuf>);
 
 /// Device numbers can change at boot, so the key has the file's path instead.
 fn compute_cache_key(directory: &Path, file: &SourceEntry) -> CacheKey {
@@ -71,9 +81,18 @@ fn compute_cache_key(directory: &Path, file: &SourceEntry) -> CacheKey {
 }
 
 fn read_cache(path: &Path) -> Option<Vec<CacheRecord>> {
-    let bytes = fs::read(path).ok()?;
-    let (checksum, records) = bytes.split_first_chunk::<32>()?;
-    (blake3::hash(records) == *checksum).then(|| records.as_chunks().0.to_vec())
+    let (mut file, mut checksum) = (File::open(path).ok()?, [0; 32]);
+    let count = file.metadata().ok()?.len() as usize / size_of::<CacheRecord>();
+    // The spare capacity saves a copy of all records when a scan adds some.
+    let mut records = Vec::with_capacity(count + count / 8);
+    records.resize(count, [0; size_of::<CacheRecord>()]);
+    file.read_exact(&mut checksum).ok()?;
+    file.read_exact(records.as_flattened_mut()).ok()?;
+    (blake3::hash(records.as_flattened()) == checksum).then_some(records)
+}
+
+fn create_flags(count: usize) -> Vec<AtomicBool> {
+    Vec::from_iter((0..count).map(|_| AtomicBool::new(false)))
 }
 
 impl Hasher {
@@ -81,63 +100,64 @@ impl Hasher {
     pub fn open(root: &Path, ignores_cache: bool) -> Self {
         // Version 1 can have one file's hash under the key of another with the same inode number.
         let cache_path = find_cache_path("hashes-v2", root.as_os_str().as_bytes());
-        let records = cache_path
-            .as_deref()
-            .filter(|_| !ignores_cache)
-            .and_then(read_cache);
+        let records = (cache_path.as_deref().filter(|_| !ignores_cache)).and_then(read_cache);
+        let mut records = records.unwrap_or_default();
+        records.par_sort_unstable();
         Self {
-            cache_path,
-            records: records.unwrap_or_default(),
+            cache: Some(CacheLocation(cache_path)),
+            is_found: create_flags(records.len()),
+            records,
             computes_sha256: !ignores_cache,
+            ..Self::without_cache_file()
+        }
+    }
+
+    pub fn without_cache_file() -> Self {
+        Self {
+            cache: None,
+            records: Vec::new(),
+            is_found: Vec::new(),
+            new_records: Vec::new(),
+            last_checkpoint: Instant::now(),
+            computes_sha256: true,
         }
     }
 
     /// Sets the hash of every file in `directories`. It reads each path: on some file systems,
     /// different files have the same device, inode number and times.
-    pub fn hash_files(&mut self, directories: &mut [SourceDirectory]) -> Result<()> {
-        let (mut records, mut uncached): (Vec<CacheRecord>, Vec<_>) = directories
-            .par_iter_mut()
-            .enumerate()
-            .flat_map(
-                |(
-                    directory_index,
-                    SourceDirectory {
-                        disk_path,
-                        children,
-                        ..
-                    },
-                )| {
-                    let (cached, disk_path) = (&self.records, &*disk_path);
-                    children
-                        .par_iter_mut()
-                        .enumerate()
-                        .with_min_len(1024)
-                        .filter_map(move |(child_index, child)| {
-                            let key = compute_cache_key(disk_path, child);
-                            let Content::File(blob) = &mut child.content else {
-                                return None;
-                            };
-                            let Ok(index) =
-                                cached.binary_search_by(|record| record[..key.len()].cmp(&key))
-                            else {
-                                return Some(rayon::iter::Either::Right((
-                                    child.version,
-                                    directory_index,
-                                    child_index,
-                                )));
-                            };
-                            blob.hash.0.copy_from_slice(&cached[index][key.len()..]);
-                            Some(rayon::iter::Either::Left(cached[index]))
-                        })
-                },
-            )
-            .collect();
-        let hit_count = records.len();
+    pub(super) fn hash_files(&mut self, directories: &mut [SourceDirectory]) -> Result<()> {
+        let (records, is_found) = (&self.records, &self.is_found);
+        let list_uncached = |(directory_index, directory): (usize, &mut SourceDirectory)| {
+            let children = directory
+                .children
+                .par_iter_mut()
+                .enumerate()
+                .with_min_len(1024);
+            Vec::from_par_iter(children.filter_map(|(child_index, child)| {
+                let key = compute_cache_key(&directory.disk_path, child);
+                let Content::File(blob) = &mut child.content else {
+                    return None;
+                };
+                let Ok(index) = records.binary_search_by(|record| record[..key.len()].cmp(&key))
+                else {
+                    return Some((child.version, directory_index, child_index));
+                };
+                blob.hash.0.copy_from_slice(&records[index][key.len()..]);
+                is_found[index].store(true, Ordering::Relaxed);
+                None
+            }))
+        };
+        let mut uncached = Vec::from_par_iter(
+            directories
+                .par_iter_mut()
+                .enumerate()
+                .flat_map_iter(list_uncached),
+        );
         // Inode order keeps hard links in the page cache, and approximates the order on disk.
         uncached.par_sort_unstable();
         let progress =
             create_progress_bar("hashing", uncached.iter().map(|file| file.0.size).sum());
-        let (mut last_checkpoint, mut outcome) = (Instant::now(), Ok(()));
+        let mut outcome = Ok(());
         for round in uncached.chunks(FILES_PER_ROUND) {
             let newest_stable_time = get_unix_time() as i64 - TIMESTAMP_TICK_SECONDS - 1;
             let hashes = Vec::from_par_iter(round.par_iter().with_max_len(16).map(|file| {
@@ -169,31 +189,40 @@ impl Hasher {
                 if version.status_changed[0] <= newest_stable_time {
                     let record =
                         [&compute_cache_key(&directory.disk_path, child)[..], &hash.0].concat();
-                    records.extend(CacheRecord::try_from(record));
+                    self.new_records.extend(CacheRecord::try_from(record));
                 }
             }
             if outcome.is_err() {
                 break;
             }
-            if last_checkpoint.elapsed() > CHECKPOINT_INTERVAL {
-                self.save_cache(records.clone());
-                last_checkpoint = Instant::now();
+            if self.last_checkpoint.elapsed() > CHECKPOINT_INTERVAL {
+                self.save_cache();
+                self.last_checkpoint = Instant::now();
             }
-        }
-        if hit_count < records.len().max(self.records.len()) {
-            self.save_cache(records);
         }
         outcome
     }
 
-    fn save_cache(&mut self, records: Vec<CacheRecord>) {
-        self.records = records;
-        self.records.par_sort_unstable();
-        let records = self.records.as_flattened();
-        let checksum = blake3::hash(records);
-        if let Err(error) =
-            write_cache_file(self.cache_path.as_deref(), &[checksum.as_bytes(), records])
-        {
+    /// Saves the new hashes. After a scan that `is_complete`, it drops those of the files not found.
+    pub(super) fn finish_scan(&mut self, is_complete: bool) {
+        let previous_count = self.records.len();
+        let mut flags = std::mem::take(&mut self.is_found).into_iter();
+        (self.records).retain(|_| !is_complete || flags.next().is_some_and(AtomicBool::into_inner));
+        if self.records.len() < previous_count || !self.new_records.is_empty() {
+            self.records.extend(std::mem::take(&mut self.new_records));
+            self.records.par_sort_unstable();
+            self.save_cache();
+        }
+        self.is_found = create_flags(self.records.len());
+    }
+
+    fn save_cache(&self) {
+        let Some(CacheLocation(path)) = &self.cache else {
+            return;
+        };
+        let [old, new] = [&self.records, &self.new_records].map(|records| records.as_flattened());
+        let checksum = blake3::Hasher::new().update(old).update(new).finalize();
+        if let Err(error) = write_cache_file(path.as_deref(), &[checksum.as_bytes(), old, new]) {
             print_diagnostic!(
                 "warning: the next publish will read every file again: cannot save the hash cache: {error:#}"
             );

@@ -13,6 +13,8 @@ macro_rules! print_diagnostic {
 
 mod archives;
 mod cache_file;
+mod change_list;
+mod comparison;
 mod copy_check;
 mod deletion_limit;
 mod download;
@@ -21,6 +23,7 @@ mod exclude;
 mod hashing;
 mod hold;
 mod immutability;
+mod listed_paths;
 mod mount_points;
 mod plan;
 mod planner;
@@ -32,6 +35,7 @@ mod source;
 mod summary;
 mod symlinks;
 mod takedown;
+mod tree_update;
 mod uncompared;
 mod upload;
 
@@ -40,7 +44,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+pub use change_list::ChangeList;
 use clap::builder::{OsStringValueParser, TypedValueParser};
+pub use comparison::Comparison;
 pub use deletion_limit::DeletionLimit;
 pub use error::{PublishError, Result};
 pub use exclude::PatternSet;
@@ -52,10 +58,11 @@ pub use planner::Planner;
 pub use publication::{CommitOptions, PublishRequest, ReplacementOptions, publish_plan};
 pub use rollback::NestedArchives;
 pub use session::Session;
-pub use source::Scanner;
+pub use source::{Scanner, open_root};
 use splitkey_catalog::state::CatalogPath;
 pub use symlinks::{PublishedDirectory, SymlinkMapper};
 pub use takedown::TakedownConfirmation;
+pub use tree_update::TreeUpdate;
 
 /// The bar is drawn only when standard error is a terminal.
 pub fn create_progress_bar(activity: &'static str, byte_count: u64) -> ProgressBar {

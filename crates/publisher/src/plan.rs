@@ -5,20 +5,19 @@ use std::{
     time::Duration,
 };
 
-use rayon::prelude::*;
-use splitkey_admin_api::publishing::{GetDirectoryHashes, GetTakedowns, Scope, hash_directory};
+use splitkey_admin_api::publishing::Scope;
 use splitkey_catalog::state::{CatalogPath, Change, Content, Entry, PathExpiry};
 use splitkey_store::BlobRef;
 
 use super::{
-    Planner, PublishError, Result, Scanner,
+    Comparison, Planner, PublishError, Result, Scanner,
     archives::Archives,
     deletion_limit::{DeletionLimit, FileTotals, check_deletion},
     format_unix_time,
     hashing::collect_attributes,
     planner::PathEntry,
     skipped::{SkipReason, report_paths},
-    source::{SourceDirectory, SourceFile},
+    source::{Difference, SourceDirectory, SourceFile},
     uncompared::{list_compared_paths, list_uncompared_paths},
 };
 
@@ -110,11 +109,10 @@ impl Plan {
 }
 
 impl Planner<'_> {
-    /// Compares whole directories by hash first, so the traffic follows the number of
-    /// directories and the size of the changed ones.
+    /// Its traffic follows the size of the changed directories, or of the scanner's change list.
     pub async fn plan_publish(
         self,
-        directories: &[SourceDirectory],
+        comparison: &Comparison,
         scanner: &Scanner<'_>,
         deletion: Deletion,
         limit: &DeletionLimit,
@@ -124,32 +122,19 @@ impl Planner<'_> {
             generation,
             ..
         } = self;
-        let paths = Vec::from_iter(
-            directories
-                .iter()
-                .map(|directory| directory.catalog_path.clone()),
+        let (directories, takedowns) = (&comparison.directories[..], &comparison.takedowns);
+        let changed = Vec::from_iter(
+            (directories.iter())
+                .filter(|directory| directory.difference != Difference::None)
+                .map(|directory| (directory, directory.difference == Difference::Entries)),
         );
-        let hashes = session
-            .call_in_batches(&paths, |paths| GetDirectoryHashes { generation, paths })
-            .await?;
-        let changed = Vec::from_par_iter(directories.par_iter().zip(hashes).filter_map(
-            |(directory, hash)| {
-                let children = directory
-                    .children
-                    .iter()
-                    .map(|child| (&child.name[..], child.content.clone().into()));
-                hash.is_none_or(|hash| hash != hash_directory(children))
-                    .then_some((directory, hash.is_some()))
-            },
-        ));
         let existing = Vec::from_iter(
             changed
                 .iter()
                 .filter_map(|&(directory, exists)| exists.then_some(directory)),
         );
-        let mut published = self
-            .read_children(&existing, deletion != Deletion::Never)
-            .await?;
+        let includes_omitted = deletion != Deletion::Never && scanner.change_list.is_none();
+        let mut published = self.read_children(&existing, includes_omitted).await?;
 
         let prefix = &directories[0].catalog_path;
         let (mut plan, mut planned_blobs, mut replaced_directories) =
@@ -168,7 +153,7 @@ impl Planner<'_> {
             plan.changes
                 .push(Change::Put(prefix.clone(), Content::Directory.into()));
         }
-        let (takedowns, mut written_files) = (session.call(GetTakedowns {}).await?, Vec::new());
+        let mut written_files = Vec::new();
         let (mut added, mut new_directories) = (FileTotals::default(), HashSet::new());
         for (directory, _) in changed {
             for child in &directory.children {
@@ -222,9 +207,14 @@ impl Planner<'_> {
             }
         }
 
-        let omitted = self
+        let mut omitted = self
             .add_descendants(published.into_iter().collect())
             .await?;
+        if let Some(list) = scanner.change_list {
+            omitted.extend(self.list_removed_entries(list, directories).await?);
+            omitted.sort_by(|left, right| left.0.cmp(&right.0));
+            omitted.dedup();
+        }
         let archives = self.list_archives().await?;
         let OmittedPaths {
             absent,
@@ -244,14 +234,16 @@ impl Planner<'_> {
                 )
             });
         }
-        if deletion == Deletion::Never {
-            plan.compared_paths = list_compared_paths(directories);
+        if !includes_omitted {
+            let removed = scanner.change_list.iter().flat_map(|list| &list.removed);
+            plan.compared_paths = list_compared_paths(directories, removed.cloned().collect());
         }
         plan.uncompared_paths =
             list_uncompared_paths(directories, scanner, deletion, &archives, &kept_paths);
         (plan.kept_paths, plan.private_paths) = (kept_paths, private_paths);
         let root = &directories[0];
         if root.children.is_empty()
+            && scanner.change_list.is_none()
             && (root.skipped_children.iter()).any(|(_, reason)| reason.is_confidential())
             && confidential.is_empty()
             && exempt.is_empty()
@@ -282,6 +274,7 @@ impl Planner<'_> {
         )?;
         removed.extend(exempt);
         plan.add_deletions(removed, absent, deletion);
+        plan.add_uploads(comparison.blobs_to_upload.clone(), directories);
         Ok(plan)
     }
 

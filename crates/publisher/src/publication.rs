@@ -2,13 +2,11 @@
 
 use std::{
     collections::HashSet,
-    io::Write,
     sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
 
 use backon::{BackoffBuilder, ExponentialBuilder};
-use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
@@ -27,7 +25,7 @@ use splitkey_store::BlobRef;
 use super::{
     Plan, Planner, PublishError, Result, Session, build_path_parser, create_progress_bar,
     source::SourceFile,
-    summary::{print_changes, summarize_changes},
+    summary::{Confirmation, print_changes},
     upload::upload_blobs,
 };
 
@@ -48,6 +46,9 @@ pub struct CommitOptions {
     /// Print the changes without making them
     #[arg(long)]
     pub dry_run: bool,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
     /// Exit with code 3 if a later command, even one without changes, overlaps this one's paths; makes a retry safe
     #[arg(long, value_name = "GENERATION")]
     if_generation: Option<u64>,
@@ -167,18 +168,18 @@ impl Publication<'_> {
             if self.options.dry_run {
                 plan.changes
                     .extend(plan.create_expiry_changes(PathExpiry::Delay(1)));
-                return print_changes(&plan.changes).map_err(PublishError::from_local);
+                return print_changes(&plan.changes, self.options.json)
+                    .map_err(PublishError::from_local);
             }
             let new_generation = self.commit_plan(planner, &mut plan).await?;
             self.opened_ids.pop();
+            let confirmation = Confirmation {
+                generation: new_generation,
+                uploaded_count: self.uploaded_count.load(Ordering::Relaxed),
+                uploaded_size: self.uploaded_size.load(Ordering::Relaxed),
+            };
             // A closed standard output must not change the exit code.
-            let _ = writeln!(
-                std::io::stdout(),
-                "generation {new_generation} confirmed: {}; uploaded {} blobs ({})",
-                summarize_changes(&plan.changes),
-                self.uploaded_count.load(Ordering::Relaxed),
-                ByteSize(self.uploaded_size.load(Ordering::Relaxed)),
-            );
+            let _ = confirmation.print(&plan.changes, self.options.json);
             Ok(())
         };
         attempt.await.map_err(|error| match error {

@@ -3,6 +3,7 @@
 use std::{
     ffi::{OsStr, OsString},
     fs::File,
+    hash::{DefaultHasher, Hash, Hasher},
     io::Write,
     os::{
         fd::{AsFd, OwnedFd},
@@ -17,16 +18,17 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use rustix::fs::{
-    AtFlags, CWD, Dir, DirEntry, FileType, Mode, OFlags, Stat, StatxAttributes, StatxFlags, fstat,
-    openat, readlinkat, statat, statx,
+    AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, StatxAttributes, StatxFlags, fstat, openat,
+    readlinkat, statat, statx,
 };
 use splitkey_admin_api::pack::CHUNK_SIZE;
-use splitkey_catalog::state::{CatalogPath, Content};
+use splitkey_catalog::state::{CatalogPath, Content, InvalidPath};
 use splitkey_store::{BlobHash, BlobRef};
 
 use super::{
-    PatternSet, SymlinkMapper,
-    skipped::{SkipReason, is_secret, report_skipped_paths},
+    ChangeList, PatternSet, SymlinkMapper,
+    deletion_limit::FileTotals,
+    skipped::{SkipReason, is_secret},
 };
 
 /// Where `rsync --delay-updates` keeps files until its transfer ends.
@@ -43,7 +45,7 @@ fn is_public(status: &Stat) -> bool {
 
 /// Changes whenever a file is written or replaced. Programs can restore the size and the
 /// modification time, but not the status change time.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct FileVersion {
     pub device: u64,
     pub inode: u64,
@@ -118,6 +120,37 @@ pub(super) struct SourceEntry {
     pub version: FileVersion,
 }
 
+impl SourceEntry {
+    /// Hashes what the second pass compares. Reading a file does not change it.
+    fn compute_fingerprint(&self, directory: &CatalogPath) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (directory, &self.name).hash(&mut hasher);
+        match &self.content {
+            Content::File(_) => self.version.hash(&mut hasher),
+            Content::Symlink(target) => target.hash(&mut hasher),
+            Content::Directory => {}
+        }
+        hasher.finish()
+    }
+}
+
+/// How a directory's own entries differ from the published ones.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Difference {
+    None,
+    Entries,
+    /// The generation has no directory at this path.
+    Unpublished,
+}
+
+/// What remains of a subtree that equals the published one.
+#[derive(Clone, Copy, Default)]
+struct SubtreeSummary {
+    totals: FileTotals,
+    /// The wrapping sum of those of its entries.
+    fingerprint: u64,
+}
+
 pub struct SourceDirectory {
     pub(super) catalog_path: CatalogPath,
     pub(super) disk_path: PathBuf,
@@ -126,6 +159,9 @@ pub struct SourceDirectory {
     pub(super) children: Vec<SourceEntry>,
     /// Left out of `children`.
     pub(super) skipped_children: Vec<(CatalogPath, SkipReason)>,
+    pub(super) difference: Difference,
+    /// If set, it stands for `children`, which is empty, and for all below them.
+    summary: Option<SubtreeSummary>,
 }
 
 impl SourceDirectory {
@@ -136,10 +172,50 @@ impl SourceDirectory {
         }
     }
 
+    /// Counts the children, or all descendants if the directory is collapsed.
+    pub(super) fn sum_files(&self) -> FileTotals {
+        let mut totals = self.summary.unwrap_or_default().totals;
+        (self.children.iter()).for_each(|child| totals.add_content(&child.content));
+        totals
+    }
+
     pub fn has_files(&self) -> bool {
-        self.children
-            .iter()
-            .any(|child| matches!(child.content, Content::File(_)))
+        self.sum_files().has_files()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.children.is_empty() && self.summary.is_none()
+    }
+
+    pub(super) fn list_subdirectories(&self) -> Result<Vec<CatalogPath>, InvalidPath> {
+        (self.children.iter())
+            .filter(|child| child.content == Content::Directory)
+            .map(|child| self.catalog_path.join(&child.name))
+            .collect()
+    }
+
+    fn compute_fingerprint(&self) -> u64 {
+        (self.children.iter())
+            .map(|child| child.compute_fingerprint(&self.catalog_path))
+            .fold(
+                self.summary.unwrap_or_default().fingerprint,
+                u64::wrapping_add,
+            )
+    }
+
+    /// Replaces the children by a summary of them and of `subdirectories`, which are collapsed.
+    pub(super) fn collapse(&mut self, subdirectories: &[Self]) {
+        if self.children.is_empty() {
+            return;
+        }
+        let mut summary = SubtreeSummary::default();
+        for directory in subdirectories.iter().chain([&*self]) {
+            summary.totals.add_totals(directory.sum_files());
+            summary.fingerprint = summary
+                .fingerprint
+                .wrapping_add(directory.compute_fingerprint());
+        }
+        (self.children, self.summary) = (Vec::new(), Some(summary));
     }
 }
 
@@ -157,29 +233,25 @@ enum ScannedEntry {
 pub struct Scanner<'a> {
     /// Must be canonical. Its own mode does not matter.
     pub root: &'a Path,
+    pub root_descriptor: OwnedFd,
     pub prefix: &'a CatalogPath,
     pub exclusions: &'a PatternSet,
     /// The well-known secrets that are published nevertheless.
     pub included_secrets: &'a PatternSet,
-    pub symlink_mapper: SymlinkMapper,
+    /// `None` keeps every symlink's target as it is.
+    pub symlink_mapper: Option<&'a SymlinkMapper>,
     /// Also publish what other users may not read.
     pub includes_private: bool,
+    /// Limits the scan to these paths and their parents.
+    pub change_list: Option<&'a ChangeList>,
+}
+
+/// Opens the `root_descriptor` of a [`Scanner`].
+pub fn open_root(root: &Path) -> Result<OwnedFd> {
+    open_directory(CWD, root).with_context(|| format!("cannot read directory {root:?}"))
 }
 
 impl Scanner<'_> {
-    /// Lists the directories below the root, parents first, without following symlinks. It reads
-    /// each twice and fails on a difference, so the result is the tree between the two passes.
-    pub fn scan_source(&self) -> Result<Vec<SourceDirectory>> {
-        let root = open_directory(CWD, self.root)
-            .with_context(|| format!("cannot read directory {:?}", self.root))?;
-        let directories = self.scan_directory(&root, self.root.into(), self.prefix.clone())?;
-        directories
-            .par_iter()
-            .try_for_each(|directory| self.check_unchanged(directory))?;
-        report_skipped_paths(&directories);
-        Ok(directories)
-    }
-
     /// The parents of `path` are not tested.
     pub(super) fn classify_name(
         &self,
@@ -205,45 +277,41 @@ impl Scanner<'_> {
         patterns.check_legacy_match(option, relative_path, is_directory)
     }
 
-    /// Opens `disk_path` from the descriptor `root`, a component at a time, so that no symlink can lead
-    /// out of the tree.
-    fn open_below_root(&self, root: &OwnedFd, disk_path: &Path) -> Result<OwnedFd> {
-        let mut descriptor = root.try_clone()?;
-        for name in disk_path.strip_prefix(self.root)? {
+    /// Opens `relative_path` from the root, a component at a time, so that no symlink can lead out of
+    /// the tree.
+    fn open_below_root(&self, relative_path: &Path) -> Result<OwnedFd> {
+        let mut descriptor = open_directory(&self.root_descriptor, Path::new("."))?;
+        for name in relative_path {
             descriptor = open_directory(&descriptor, Path::new(name))?;
         }
         Ok(descriptor)
     }
 
-    fn scan_directory(
-        &self,
-        root: &OwnedFd,
-        disk_path: PathBuf,
-        catalog_path: CatalogPath,
-    ) -> Result<Vec<SourceDirectory>> {
-        let descriptor = (self.open_below_root(root, &disk_path))
+    /// Reads the directory that the site has at `catalog_path`, without following symlinks.
+    pub(super) fn read_directory(&self, catalog_path: CatalogPath) -> Result<SourceDirectory> {
+        let relative_path = self.prefix.strip_from(catalog_path.as_bytes());
+        let relative_path = Path::new(OsStr::from_bytes(relative_path.unwrap_or_default()));
+        let disk_path = PathBuf::from_iter(self.root.iter().chain(relative_path));
+        let descriptor = (self.open_below_root(relative_path))
             .with_context(|| format!("cannot read directory {disk_path:?}"))?;
         self.check_public(&descriptor, &disk_path)?;
-        let directory = self.read_directory(&descriptor, disk_path, catalog_path)?;
+        let directory = self.read_entries(&descriptor, disk_path, catalog_path)?;
         self.check_public(&descriptor, &directory.disk_path)?;
-        // A descriptor for each level on each thread would exceed the process's limit.
-        drop(descriptor);
-        let subdirectories = Vec::from_iter(
-            (directory.children.iter()).filter(|child| child.content == Content::Directory),
-        );
-        let descendants: Vec<_> = subdirectories
-            .into_par_iter()
-            .map(|child| {
-                self.scan_directory(
-                    root,
-                    directory.disk_path.join(OsStr::from_bytes(&child.name)),
-                    directory.catalog_path.join(&child.name)?,
-                )
-            })
-            .collect::<Result<_>>()?;
-        Ok(std::iter::once(directory)
-            .chain(descendants.into_iter().flatten())
-            .collect())
+        Ok(directory)
+    }
+
+    fn compute_subtree_fingerprint(&self, path: CatalogPath) -> Result<u64> {
+        let (fingerprint, subdirectories) = {
+            let directory = self.read_directory(path)?;
+            (
+                directory.compute_fingerprint(),
+                directory.list_subdirectories()?,
+            )
+        };
+        let below = (subdirectories.into_par_iter())
+            .map(|path| self.compute_subtree_fingerprint(path))
+            .try_reduce(|| 0, |left, right| Ok(left.wrapping_add(right)))?;
+        Ok(fingerprint.wrapping_add(below))
     }
 
     fn check_public(&self, descriptor: &OwnedFd, disk_path: &Path) -> Result<()> {
@@ -256,20 +324,26 @@ impl Scanner<'_> {
         Ok(())
     }
 
-    /// Fails if a published child of `directory` was added, removed or changed since the scan.
-    fn check_unchanged(&self, directory: &SourceDirectory) -> Result<()> {
-        let SourceDirectory {
-            disk_path,
-            catalog_path,
-            ..
-        } = directory;
-        let descriptor = open_directory(CWD, disk_path)
-            .with_context(|| format!("cannot read directory {disk_path:?}"))?;
-        let current = self.read_directory(&descriptor, disk_path.clone(), catalog_path.clone())?;
+    /// Fails if a published child of `directory`, or any descendant of a collapsed one, was added,
+    /// removed or changed since the scan.
+    pub(super) fn check_unchanged(&self, directory: &SourceDirectory) -> Result<()> {
+        let path = directory.catalog_path.clone();
+        if let Some(summary) = directory.summary {
+            ensure!(
+                self.compute_subtree_fingerprint(path)? == summary.fingerprint,
+                "a path below {:?} changed while it was read; publish again once the directory is complete",
+                directory.disk_path
+            );
+            return Ok(());
+        }
+        let current = self.read_directory(path)?;
         let equal_count = (directory.children.iter().zip(&current.children))
             .take_while(|(old, new)| {
-                (&old.name, &old.content) == (&new.name, &new.content)
-                    && (old.content.as_blob().is_none() || old.version == new.version)
+                old.name == new.name
+                    && match (&old.content, &new.content) {
+                        (Content::File(_), Content::File(_)) => old.version == new.version,
+                        (old, new) => old == new,
+                    }
             })
             .count();
         let differing = [directory, &current].map(|listing| listing.children.get(equal_count));
@@ -286,21 +360,44 @@ impl Scanner<'_> {
         Ok(())
     }
 
-    fn read_directory(
+    /// Returns the names in a directory, with their types where known.
+    fn list_names(
+        &self,
+        descriptor: &OwnedFd,
+        path: &CatalogPath,
+    ) -> rustix::io::Result<Vec<(Box<[u8]>, FileType)>> {
+        let Some(list) = self.change_list else {
+            return (Dir::new(rustix::io::fcntl_dupfd_cloexec(descriptor, 0)?)?)
+                .map(|entry| {
+                    entry.map(|entry| (entry.file_name().to_bytes().into(), entry.file_type()))
+                })
+                .collect();
+        };
+        (list.iter_names(path))
+            .filter_map(
+                |name| match statat(descriptor, name, AtFlags::SYMLINK_NOFOLLOW) {
+                    Ok(status) => Some(Ok((name.into(), FileType::from_raw_mode(status.st_mode)))),
+                    Err(rustix::io::Errno::NOENT) => None,
+                    Err(error) => Some(Err(error)),
+                },
+            )
+            .collect()
+    }
+
+    fn read_entries(
         &self,
         descriptor: &OwnedFd,
         disk_path: PathBuf,
         catalog_path: CatalogPath,
     ) -> Result<SourceDirectory> {
-        let entries: Vec<DirEntry> = Dir::new(descriptor.try_clone()?)
-            .and_then(Iterator::collect)
+        let names = (self.list_names(descriptor, &catalog_path))
             .with_context(|| format!("cannot read directory {disk_path:?}"))?;
-        let scanned: Vec<ScannedEntry> = entries
+        let scanned: Vec<ScannedEntry> = names
             .into_par_iter()
             .with_min_len(1024)
-            .filter_map(|entry| {
-                let path = disk_path.join(OsStr::from_bytes(entry.file_name().to_bytes()));
-                self.scan_entry(descriptor, &entry, &path, &catalog_path)
+            .filter_map(|(name, listed_type)| {
+                let path = disk_path.join(OsStr::from_bytes(&name));
+                self.scan_entry(descriptor, &name, listed_type, &path, &catalog_path)
                     .with_context(|| format!("cannot read {path:?}"))
                     .transpose()
             })
@@ -323,18 +420,20 @@ impl Scanner<'_> {
             disk_path,
             children,
             skipped_children,
+            difference: Difference::Unpublished,
+            summary: None,
         })
     }
 
-    /// `entry` is in the directory `descriptor`, which the site has at `parent`.
+    /// `name` is in the directory `descriptor`, which the site has at `parent`.
     fn scan_entry(
         &self,
         descriptor: &OwnedFd,
-        entry: &DirEntry,
+        name: &[u8],
+        listed_type: FileType,
         disk_path: &Path,
         parent: &CatalogPath,
     ) -> Result<Option<ScannedEntry>> {
-        let name = entry.file_name().to_bytes();
         if matches!(name, b"." | b".." | RSYNC_STAGING_DIRECTORY) {
             return Ok(None);
         }
@@ -342,7 +441,7 @@ impl Scanner<'_> {
         let skip_entry = |reason| Ok(Some(ScannedEntry::Skipped(path.clone(), reason)));
         let read_status = || statat(descriptor, name, AtFlags::SYMLINK_NOFOLLOW);
         // An excluded entry may vanish or be unreadable, so its status is read only if necessary.
-        let file_type = match entry.file_type() {
+        let file_type = match listed_type {
             FileType::Unknown => FileType::from_raw_mode(read_status()?.st_mode),
             listed_type => listed_type,
         };
@@ -368,10 +467,11 @@ impl Scanner<'_> {
             FileType::Directory => Content::Directory,
             FileType::Symlink => {
                 let target = OsString::from_vec(readlinkat(descriptor, name, [])?.into_bytes());
-                match self
-                    .symlink_mapper
-                    .translate_target(disk_path, target.into(), parent)
-                {
+                let target = match self.symlink_mapper {
+                    Some(mapper) => mapper.translate_target(disk_path, target.into(), parent),
+                    None => Some(target.into()),
+                };
+                match target {
                     Some(target) => Content::Symlink(target.into_os_string().into_vec().into()),
                     None => return skip_entry(SkipReason::Unsupported { is_symlink: true }),
                 }

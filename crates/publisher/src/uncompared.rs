@@ -79,13 +79,27 @@ pub(super) fn list_uncompared_paths(
 
 /// Returns paths that, with all below them, include each that a publish without a deletion compares.
 /// Directories are replaced by their children, outermost first, as far as the catalog keeps them.
-pub(super) fn list_compared_paths(directories: &[SourceDirectory]) -> Vec<CatalogPath> {
+/// `removed` are the paths that a change list removes.
+pub(super) fn list_compared_paths(
+    directories: &[SourceDirectory],
+    removed: Vec<CatalogPath>,
+) -> Vec<CatalogPath> {
     let root = &directories[0].catalog_path;
+    let mut size: usize = removed
+        .iter()
+        .chain([root])
+        .map(CatalogPath::measure_memory)
+        .sum();
+    if size > MAX_COMPARED_SIZE {
+        return Vec::new();
+    }
+    if directories[0].is_empty() && directories[0].skipped_children.is_empty() {
+        return removed;
+    }
     let directories: HashMap<_, _> = (directories.iter())
         .map(|directory| (&directory.catalog_path, directory))
         .collect();
-    let (mut pending, mut size) = (VecDeque::from([root.clone()]), root.measure_memory());
-    let mut paths = Vec::new();
+    let (mut pending, mut paths) = (VecDeque::from([root.clone()]), removed);
     while let Some(path) = pending.pop_front() {
         let children = (directories.get(&path))
             .filter(|directory| {
@@ -113,7 +127,9 @@ pub(super) fn list_compared_paths(directories: &[SourceDirectory]) -> Vec<Catalo
             pending.extend(children);
         }
     }
-    paths.retain(|path| path != root);
+    if paths.contains(root) {
+        paths.clear();
+    }
     paths
 }
 

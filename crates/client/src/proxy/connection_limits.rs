@@ -93,7 +93,7 @@ mod tests {
     async fn permits_are_acquired_before_the_task_starts() {
         let mut limits = ConnectionLimits::new(&ProxyOptions {
             max_connections: 2,
-            ..ProxyOptions::default()
+            ..ProxyOptions::new(Vec::new())
         });
         for expected_permit_count in [1, 0] {
             let connection = limits.add_connection([127, 0, 0, 1].into()).unwrap();

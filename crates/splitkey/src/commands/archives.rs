@@ -24,9 +24,6 @@ pub struct Arguments {
         required_if_eq_any = [("action", "add"), ("action", "remove")]
     )]
     prefix: Option<CatalogPath>,
-    /// Print the list as JSON
-    #[arg(long, conflicts_with = "prefix")]
-    json: bool,
     #[command(flatten)]
     commit: CommitOptions,
 }
@@ -73,7 +70,7 @@ async fn list_archives(arguments: &Arguments) -> anyhow::Result<()> {
         result => result?,
     };
     let mut output = io::stdout().lock();
-    if arguments.json {
+    if arguments.commit.json {
         let archives = Vec::from_iter(archives.iter().map(convert_to_json));
         return Ok(writeln!(
             output,

@@ -16,6 +16,7 @@ use rustix::process::geteuid;
 use splitkey_edge::config::EdgeConfig;
 use splitkey_link::{
     Authority, CredentialFiles, Credentials, Grant, PeerIdentity, Role,
+    cluster_follower::RecordPaths,
     join::{JoinError, JoinGrant, Token},
     read_pem,
 };
@@ -178,9 +179,13 @@ async fn request_certificate(
 /// written the configuration, so only the standard names count.
 fn pass_to_directory_owner(directory: &Path) -> std::io::Result<()> {
     let (owner, mut files) = (directory.metadata()?, get_credential_files(Role::Edge));
+    let record_name = RecordPaths::beside_certificate(&files).initial;
     let names = get_credential_paths_mut(&mut files).into_iter();
     let paths = names.map(|name| directory.join(name));
-    (paths.chain([directory.join(EDGE_CONFIG_FILE)]))
-        .filter(|path| geteuid().is_root() && owner.uid() != 0 && path.exists())
-        .try_for_each(|path| lchown(path, Some(owner.uid()), Some(owner.gid())))
+    (paths.chain([
+        directory.join(EDGE_CONFIG_FILE),
+        directory.join(record_name),
+    ]))
+    .filter(|path| geteuid().is_root() && owner.uid() != 0 && path.exists())
+    .try_for_each(|path| lchown(path, Some(owner.uid()), Some(owner.gid())))
 }

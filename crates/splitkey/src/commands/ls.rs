@@ -26,6 +26,18 @@ pub struct Arguments {
     json: bool,
 }
 
+pub(super) fn convert_to_json(content: &Content) -> serde_json::Value {
+    match content {
+        Content::File(blob) => {
+            serde_json::json!({"type": "file", "size": blob.size, "hash": blob.hash})
+        }
+        Content::Symlink(target) => {
+            serde_json::json!({"type": "symlink", "target": Escaped(target).to_string()})
+        }
+        Content::Directory => serde_json::json!({"type": "directory"}),
+    }
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
     let (generation, entry) = session
@@ -58,15 +70,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let expires_at =
             (entry.expiry.zip(clock)).map(|(expiry, clock)| clock.estimate_unix_time(expiry));
         if arguments.json {
-            let mut object = match entry.content {
-                Content::File(blob) => {
-                    serde_json::json!({"type": "file", "size": blob.size, "hash": blob.hash})
-                }
-                Content::Symlink(target) => {
-                    serde_json::json!({"type": "symlink", "target": Escaped(&target).to_string()})
-                }
-                Content::Directory => serde_json::json!({"type": "directory"}),
-            };
+            let mut object = convert_to_json(&entry.content);
             object["path"] = path.to_string().into();
             object["expires_at"] = expires_at.into();
             writeln!(output, "{object}")?;

@@ -7,6 +7,7 @@ mod bootstrap;
 mod completions;
 mod control;
 pub(crate) mod dev;
+mod diff;
 mod dns;
 mod doctor;
 mod edge;
@@ -100,7 +101,9 @@ pub enum Command {
     History(history::Arguments),
     /// List published paths
     Ls(ls::Arguments),
-    /// Write a generation to a plain directory
+    /// List the paths that differ between two generations
+    Diff(diff::Arguments),
+    /// Write a generation to a plain directory, or update one
     Export(export::Arguments),
     /// Copy the catalog and all retained content to a directory, or update that copy
     Backup(backup::Arguments),
@@ -158,6 +161,7 @@ impl Command {
             Self::Takedown(arguments) => takedown::run(arguments).await,
             Self::History(arguments) => history::run(arguments).await,
             Self::Ls(arguments) => ls::run(arguments).await,
+            Self::Diff(arguments) => diff::run(arguments).await,
             Self::Export(arguments) => export::run(arguments).await,
             Self::Backup(arguments) => backup::run(arguments).await,
             Self::Restore(arguments) => restore::run(arguments).await,

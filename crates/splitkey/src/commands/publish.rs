@@ -2,18 +2,20 @@
 
 use std::{
     collections::HashMap,
+    fs::File,
+    io::{self, Read},
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use splitkey_admin_api::publishing::CopyCheck;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    CommitOptions, Deletion, DeletionLimit, Hasher, MountPoints, PatternSet, Planner, PublishError,
-    PublishRequest, PublishedDirectory, ReplacementOptions, Scanner, SymlinkMapper,
-    build_path_parser, publish_plan,
+    ChangeList, CommitOptions, Deletion, DeletionLimit, Hasher, MountPoints, PatternSet, Planner,
+    PublishError, PublishRequest, PublishedDirectory, ReplacementOptions, Scanner, SymlinkMapper,
+    build_path_parser, open_root, publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -27,10 +29,12 @@ pub struct Arguments {
     /// Publish below this path of the site
     #[arg(long, value_name = "PATH", default_value = "/", value_parser = build_path_parser())]
     prefix: CatalogPath,
+    #[command(flatten)]
+    lists: ListOptions,
     /// Also remove the paths below the prefix that DIRECTORY omits
-    #[arg(long)]
+    #[arg(long, conflicts_with = "ListOptions")]
     delete: bool,
-    /// Like --delete, but keep serving omitted paths for this long (for example 3days)
+    /// Like --delete, but keep serving omitted or listed paths for this long (for example 3days)
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     delete_after: Option<Duration>,
     /// Allow --delete to withdraw up to this many files and symlinks, and no more [default: refuse what looks like a failed mount or transfer]
@@ -69,6 +73,57 @@ pub struct Arguments {
     commit: CommitOptions,
 }
 
+#[derive(clap::Args)]
+struct ListOptions {
+    /// Read only the paths in this file, one per line and relative to DIRECTORY; - is standard input
+    #[arg(long, value_name = "FILE")]
+    files_from: Option<PathBuf>,
+    /// Remove the paths in this file, and read no others than those of --files-from
+    #[arg(long, value_name = "FILE")]
+    remove_from: Option<PathBuf>,
+    /// Take both lists from this output of `rsync --itemize-changes`
+    #[arg(long, value_name = "FILE")]
+    itemized_from: Option<PathBuf>,
+}
+
+impl ListOptions {
+    fn can_remove(&self) -> bool {
+        self.remove_from.is_some() || self.itemized_from.is_some()
+    }
+
+    /// Adds the lists to `list`. Returns `None` if there is none.
+    fn read_lists(&self, mut list: ChangeList) -> Result<Option<ChangeList>> {
+        type ListParser = fn(&mut ChangeList, &[u8]) -> Result<()>;
+        let options: [(_, ListParser); 3] = [
+            (&self.files_from, ChangeList::add_written_paths),
+            (&self.remove_from, ChangeList::add_removed_paths),
+            (&self.itemized_from, ChangeList::add_itemized_changes),
+        ];
+        let files = Vec::from_iter(
+            (options.iter()).filter_map(|(path, parse)| Some((path.as_ref()?, parse))),
+        );
+        let is_standard_input = |path: &Path| path == Path::new("-");
+        ensure!(
+            files
+                .iter()
+                .filter(|(path, _)| is_standard_input(path))
+                .count()
+                <= 1,
+            "only one list can be standard input"
+        );
+        for (path, parse) in &files {
+            let mut content = Vec::new();
+            match is_standard_input(path) {
+                true => io::stdin().read_to_end(&mut content),
+                false => File::open(path).and_then(|mut file| file.read_to_end(&mut content)),
+            }
+            .with_context(|| format!("cannot read {path:?}"))?;
+            parse(&mut list, &content).with_context(|| format!("invalid list {path:?}"))?;
+        }
+        Ok((!files.is_empty()).then_some(list))
+    }
+}
+
 /// Runs `splitkey publish --config ADMIN_CONFIG DIRECTORY`.
 pub async fn publish_directory(admin_config: &Path, directory: &Path) -> Result<()> {
     run(Arguments::try_parse_from([
@@ -82,10 +137,14 @@ pub async fn publish_directory(admin_config: &Path, directory: &Path) -> Result<
 }
 
 impl Arguments {
-    fn get_deletion(&self) -> Deletion {
-        match self.delete_after {
-            None if !self.delete => Deletion::Never,
-            delay => Deletion::from_delay(delay.unwrap_or_default()),
+    fn get_deletion(&self, has_list: bool) -> Deletion {
+        let can_delete = match has_list {
+            true => self.lists.can_remove(),
+            false => self.delete || self.delete_after.is_some(),
+        };
+        match can_delete {
+            true => Deletion::from_delay(self.delete_after.unwrap_or_default()),
+            false => Deletion::Never,
         }
     }
 }
@@ -106,7 +165,10 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         (directory.canonicalize()).with_context(|| format!("cannot read directory {directory:?}"))
     };
     // A wrong DIRECTORY is reported without waiting for the origins.
-    resolve_root()?;
+    let roots = [resolve_root()?, std::path::absolute(directory)?];
+    let roots = roots.iter().map(|root| root.as_os_str().as_bytes());
+    let change_list = arguments.lists.read_lists(ChangeList::new(prefix, roots))?;
+    let has_list = change_list.is_some();
     let session = arguments.connection.connect().await?;
     let request = PublishRequest {
         prefix: Some(prefix.clone()),
@@ -115,28 +177,35 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         prefetch_timeout: arguments.prefetch.then_some(arguments.prefetch_timeout),
         ..PublishRequest::default()
     };
-    let deletion = arguments.get_deletion();
+    let deletion = arguments.get_deletion(has_list);
     let mut mount_points = MountPoints::open(&std::path::absolute(directory)?, prefix);
     let mut hashers = HashMap::new();
     let build_plan = async |planner: Planner<'_>| {
         planner.check_mutable_paths(mutable, immutable).await?;
         // Since the previous attempt, a symlink in any of the arguments may have moved.
         let root = resolve_root().map_err(PublishError::Local)?;
+        let symlink_mapper = SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)
+            .map_err(PublishError::Local)?;
         let scanner = Scanner {
             root: &root,
+            root_descriptor: open_root(&root).map_err(PublishError::Local)?,
             prefix,
             exclusions: &exclusions,
             included_secrets: &included_secrets,
-            symlink_mapper: SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)
-                .map_err(PublishError::Local)?,
+            symlink_mapper: Some(&symlink_mapper),
             includes_private: arguments.include_private,
+            change_list: change_list.as_ref(),
         };
-        let mut directories = scanner.scan_source().map_err(PublishError::Local)?;
-        (hashers.entry(root.clone()))
-            .or_insert_with(|| Hasher::open(&root, arguments.checksum))
-            .hash_files(&mut directories)
-            .map_err(PublishError::Local)?;
-        if deletion != Deletion::Never && !directories.iter().any(|directory| directory.has_files())
+        let hasher = (hashers.entry(root.clone())).or_insert_with(|| match has_list {
+            true => Hasher::without_cache_file(),
+            false => Hasher::open(&root, arguments.checksum),
+        });
+        let comparison =
+            (planner.compare_source(&scanner, hasher, !arguments.commit.dry_run)).await?;
+        let directories = &comparison.directories;
+        if deletion != Deletion::Never
+            && !has_list
+            && !directories.iter().any(|directory| directory.has_files())
         {
             return Err(PublishError::InvalidRequest(format!(
                 "{directory:?} is empty (it has no files to publish), so --delete would remove \
@@ -144,19 +213,12 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             )));
         }
         let limit = DeletionLimit {
-            max_file_count: arguments.max_delete,
-            lost_mount_points: mount_points.record_scan(&directories),
+            // A list names each removal, so no missing mount can cause one.
+            max_file_count: arguments.max_delete.or(has_list.then_some(u64::MAX)),
+            lost_mount_points: mount_points.record_scan(directories),
         };
-        let check_copies = async {
-            match arguments.commit.dry_run {
-                true => Ok(CopyCheck::default()),
-                false => planner.check_copies(&directories).await,
-            }
-        };
-        let planning = planner.plan_publish(&directories, &scanner, deletion, &limit);
-        let (copy_check, mut plan) = tokio::try_join!(check_copies, planning)?;
-        plan.add_uploads(copy_check, &directories);
-        (scanner.symlink_mapper).report_aliased_targets(prefix, &plan.changes);
+        let mut plan = (planner.plan_publish(&comparison, &scanner, deletion, &limit)).await?;
+        symlink_mapper.report_aliased_targets(prefix, &plan.changes);
         // --max-delete confirms that a mount is gone.
         if arguments.max_delete.is_none() {
             mount_points.retain_overlapping(&plan.kept_paths);
@@ -173,7 +235,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         Ok(plan)
     };
     publish_plan(&session, &arguments.commit, request, build_plan).await?;
-    if !arguments.commit.dry_run {
+    if !arguments.commit.dry_run && !has_list {
         mount_points.save_paths(deletion != Deletion::Never);
     }
     Ok(())

@@ -1,0 +1,217 @@
+//! Reads a source in batches and compares each with a generation. It forgets the subtrees that need no
+//! change, so that memory follows the changed directories and not the size of the source.
+
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+
+use rayon::prelude::*;
+use splitkey_admin_api::publishing::{GetDirectoryHashes, GetTakedowns, hash_directory};
+use splitkey_catalog::state::{CatalogPath, Content};
+use splitkey_store::BlobRef;
+
+use super::{
+    Hasher, Planner, PublishError, Result, Scanner,
+    skipped::report_skipped_paths,
+    source::{Difference, SourceDirectory},
+};
+
+/// A batch ends once it has this many entries, with the directories that were being read.
+const BATCH_ENTRY_COUNT: usize = 1 << 16;
+const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 256;
+
+pub struct Comparison {
+    /// Parents first. It has every directory that differs, has skipped entries or is a mount point,
+    /// their ancestors, and the subdirectories of all these.
+    pub directories: Vec<SourceDirectory>,
+    /// Published files of `directories` that are short of copies.
+    pub(super) blobs_to_upload: HashSet<BlobRef>,
+    pub takedowns: BTreeSet<BlobRef>,
+}
+
+struct Comparer<'a> {
+    planner: Planner<'a>,
+    scanner: &'a Scanner<'a>,
+    hasher: &'a mut Hasher,
+    checks_copies: bool,
+    blobs_to_upload: HashSet<BlobRef>,
+    takedowns: BTreeSet<BlobRef>,
+}
+
+impl Planner<'_> {
+    /// Reads each directory twice and fails on a difference, so the result is the tree between the two
+    /// passes. With `checks_copies`, the origins count the copies of the published files.
+    pub async fn compare_source(
+        self,
+        scanner: &Scanner<'_>,
+        hasher: &mut Hasher,
+        checks_copies: bool,
+    ) -> Result<Comparison> {
+        let mut comparer = Comparer {
+            planner: self,
+            scanner,
+            hasher,
+            checks_copies,
+            blobs_to_upload: HashSet::new(),
+            takedowns: self.session.call(GetTakedowns {}).await?,
+        };
+        let result = comparer.compare_root().await;
+        comparer.hasher.finish_scan(result.is_ok());
+        let directories = result?;
+        report_skipped_paths(&directories);
+        Ok(Comparison {
+            directories,
+            blobs_to_upload: comparer.blobs_to_upload,
+            takedowns: comparer.takedowns,
+        })
+    }
+}
+
+impl Comparer<'_> {
+    /// The first batch is kept whole, so that a plan can name the paths that it has compared. It is
+    /// hashed after the second pass, so a small source may grow while that takes long.
+    async fn compare_root(&mut self) -> Result<Vec<SourceDirectory>> {
+        let mut pending = VecDeque::from([self.scanner.prefix.clone()]);
+        let mut directories = self.read_batch(&mut pending)?;
+        let remaining = self.compare_subtrees(pending).await?;
+        (directories.par_iter().chain(&remaining))
+            .try_for_each(|directory| self.scanner.check_unchanged(directory))
+            .map_err(PublishError::Local)?;
+        self.compare_batch(&mut directories).await?;
+        directories.extend(remaining);
+        directories.par_sort_unstable_by(|left, right| left.catalog_path.cmp(&right.catalog_path));
+        Ok(directories)
+    }
+
+    /// Returns the directories `roots` and those below them that a plan needs, parents first.
+    async fn compare_subtrees(
+        &mut self,
+        mut roots: VecDeque<CatalogPath>,
+    ) -> Result<Vec<SourceDirectory>> {
+        let mut kept = Vec::new();
+        while !roots.is_empty() {
+            let mut batch = self.read_batch(&mut roots)?;
+            self.compare_batch(&mut batch).await?;
+            // The batch has appended the subdirectories that it has not read.
+            let paths = HashSet::<_>::from_iter(batch.iter().map(|read| read.catalog_path.clone()));
+            let unread_count = (roots.iter().rev())
+                .take_while(|path| find_parent(path).is_some_and(|parent| paths.contains(&parent)))
+                .count();
+            let unread = roots.split_off(roots.len() - unread_count);
+            batch.extend(Box::pin(self.compare_subtrees(unread)).await?);
+            kept.extend(self.collapse_subtrees(batch));
+        }
+        Ok(kept)
+    }
+
+    /// Reads directories from the front of `pending`, and appends their subdirectories.
+    fn read_batch(&self, pending: &mut VecDeque<CatalogPath>) -> Result<Vec<SourceDirectory>> {
+        let (mut batch, mut entry_count) = (Vec::new(), 0);
+        while entry_count < BATCH_ENTRY_COUNT && !pending.is_empty() {
+            // The size of the directories so far predicts how many more fit.
+            let count = (BATCH_ENTRY_COUNT - entry_count) * batch.len() / entry_count.max(1);
+            let count = count
+                .min(MAX_CONCURRENT_DIRECTORY_COUNT)
+                .max(rayon::current_num_threads());
+            let paths = Vec::from_iter(pending.drain(..count.min(pending.len())));
+            let directories: Vec<_> = (paths.into_par_iter())
+                .map(|path| self.scanner.read_directory(path))
+                .collect::<anyhow::Result<_>>()
+                .map_err(PublishError::Local)?;
+            for directory in directories {
+                pending.extend(directory.list_subdirectories()?);
+                entry_count += 1 + directory.children.len();
+                batch.push(directory);
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Hashes the files of `batch`, and sets each directory's `difference`.
+    async fn compare_batch(&mut self, batch: &mut [SourceDirectory]) -> Result<()> {
+        self.hasher.hash_files(batch).map_err(PublishError::Local)?;
+        let (planner, is_partial) = (self.planner, self.scanner.change_list.is_some());
+        let check_copies = async {
+            match self.checks_copies {
+                true => planner.check_copies(batch, is_partial).await,
+                false => Ok(Vec::new()),
+            }
+        };
+        let (blobs, differences) =
+            tokio::try_join!(check_copies, find_differences(planner, batch, is_partial))?;
+        self.blobs_to_upload.extend(blobs);
+        for (directory, difference) in batch.iter_mut().zip(differences) {
+            directory.difference = difference;
+        }
+        Ok(())
+    }
+
+    fn is_needed(&self, directory: &SourceDirectory) -> bool {
+        let mut blobs = (directory.children.iter()).filter_map(|child| child.content.as_blob());
+        directory.difference != Difference::None
+            || directory.is_mount_point
+            || !directory.skipped_children.is_empty()
+            || blobs
+                .any(|blob| self.blobs_to_upload.contains(blob) || self.takedowns.contains(blob))
+    }
+
+    /// Replaces each subtree without a needed directory by its root's summary. `directories` lists
+    /// parents first, and has the subdirectories of each one that is not a summary.
+    fn collapse_subtrees(&self, directories: Vec<SourceDirectory>) -> Vec<SourceDirectory> {
+        // Whether a subdirectory is needed, and the subdirectories, for each parent yet to be visited.
+        let mut by_parent: HashMap<CatalogPath, (bool, Vec<SourceDirectory>)> = HashMap::new();
+        let mut kept = Vec::new();
+        for mut directory in directories.into_iter().rev() {
+            let (has_needed_child, subdirectories) =
+                (by_parent.remove(&directory.catalog_path)).unwrap_or_default();
+            let is_needed = has_needed_child || self.is_needed(&directory);
+            match is_needed {
+                true => kept.extend(subdirectories),
+                false => directory.collapse(&subdirectories),
+            }
+            let parent = find_parent(&directory.catalog_path).unwrap_or_default();
+            let (is_parent_needed, siblings) = by_parent.entry(parent).or_default();
+            *is_parent_needed |= is_needed;
+            siblings.push(directory);
+        }
+        kept.extend(by_parent.into_values().flat_map(|(_, roots)| roots));
+        kept.reverse();
+        kept
+    }
+}
+
+fn find_parent(path: &CatalogPath) -> Option<CatalogPath> {
+    path.iter_ancestors().next()
+}
+
+/// Whole directories are compared by hash, so the traffic follows their number. Those of a change
+/// list, which `is_partial` marks, have only the listed entries.
+async fn find_differences(
+    Planner {
+        session,
+        generation,
+    }: Planner<'_>,
+    batch: &[SourceDirectory],
+    is_partial: bool,
+) -> Result<Vec<Difference>> {
+    let paths = Vec::from_iter(batch.iter().map(|directory| directory.catalog_path.clone()));
+    if is_partial {
+        let entries = session.get_entries(generation, &paths).await?;
+        return Ok(Vec::from_iter(entries.into_iter().map(|entry| {
+            match entry.is_some_and(|entry| entry.content == Content::Directory) {
+                true => Difference::Entries,
+                false => Difference::Unpublished,
+            }
+        })));
+    }
+    let hashes =
+        (session.call_in_batches(&paths, |paths| GetDirectoryHashes { generation, paths })).await?;
+    let differences = batch.par_iter().zip(hashes).map(|(directory, hash)| {
+        let children = (directory.children.iter())
+            .map(|child| (&child.name[..], child.content.clone().into()));
+        match hash {
+            None => Difference::Unpublished,
+            Some(hash) if hash == hash_directory(children) => Difference::None,
+            Some(_) => Difference::Entries,
+        }
+    });
+    Ok(differences.collect())
+}

@@ -1,0 +1,83 @@
+//! Checks a change list against the source, and finds what it removes from the site.
+
+use std::collections::{HashMap, HashSet};
+
+use splitkey_catalog::state::{CatalogPath, Content};
+
+use super::{
+    ChangeList, Planner, PublishError, Result,
+    planner::PathEntry,
+    skipped::report_paths,
+    source::{Difference, SourceDirectory},
+};
+
+impl Planner<'_> {
+    /// Returns the published paths that `list` removes, parents first, except those that it writes.
+    /// `directories` are the result of its scan.
+    pub(super) async fn list_removed_entries(
+        self,
+        list: &ChangeList,
+        directories: &[SourceDirectory],
+    ) -> Result<Vec<PathEntry>> {
+        // The value tells whether the source decides the paths below one too: it is no directory.
+        let mut found = HashMap::new();
+        let mut skipped = HashSet::new();
+        for directory in directories {
+            for child in &directory.children {
+                let path = directory.catalog_path.join(&child.name)?;
+                found.insert(path, child.content != Content::Directory);
+            }
+            skipped.extend(directory.skipped_children.iter().map(|(path, _)| path));
+        }
+        let is_skipped = |path: &CatalogPath| {
+            skipped.contains(path)
+                || path
+                    .iter_ancestors()
+                    .any(|parent| skipped.contains(&parent))
+        };
+        let mut absent = list
+            .written
+            .iter()
+            .filter(|path| !found.contains_key(*path));
+        if let Some(path) = absent.find(|path| !is_skipped(path) && !list.is_removed(path)) {
+            return Err(PublishError::InvalidRequest(format!(
+                "the list has a file for {path}, but {:?} lacks it; nothing was changed. Listed paths \
+                 are relative to that directory, and do not lead through symlinks",
+                directories[0].disk_path
+            )));
+        }
+        report_unlisted_content(directories);
+
+        let paths = Vec::from_iter(list.removed.iter().cloned());
+        let entries = self.session.get_entries(self.generation, &paths).await?;
+        let unpublished = (paths.iter().zip(&entries)).filter_map(|(path, entry)| {
+            (entry.is_none() && !found.contains_key(path)).then_some(path)
+        });
+        report_paths(unpublished, |path| {
+            format!("{path} is listed for removal, but the site lacks it")
+        });
+        let entries =
+            (paths.into_iter().zip(entries)).filter_map(|(path, entry)| Some((path, entry?)));
+        let mut removed = self.add_descendants(entries.collect()).await?;
+        removed.retain(|(path, _)| {
+            !found.contains_key(path)
+                && !is_skipped(path)
+                && !(path.iter_ancestors()).any(|parent| found.get(&parent) == Some(&true))
+        });
+        Ok(removed)
+    }
+}
+
+/// A listed directory stands for itself alone, as in rsync, which its user may not expect.
+fn report_unlisted_content(directories: &[SourceDirectory]) {
+    let paths = directories.iter().filter_map(|directory| {
+        (directory.difference == Difference::Unpublished
+            && directory.is_empty()
+            && directory.skipped_children.is_empty()
+            && (directory.disk_path.read_dir()).is_ok_and(|mut entries| entries.next().is_some()))
+        .then_some(&directory.catalog_path)
+    });
+    report_paths(paths, |path| {
+        format!("{path} is published as an empty directory, because none of its files is listed")
+    });
+}
