@@ -32,6 +32,16 @@ pub enum ServerKind {
     Peer,
 }
 
+/// One of the servers under comparison.
+#[derive(Clone)]
+pub struct Server {
+    pub name: String,
+    pub kind: ServerKind,
+    /// For a peer, its script.
+    pub binary: PathBuf,
+    pub origin_count: usize,
+}
+
 /// Where an origin saves which blobs it has pushed to edges.
 const SENT_BLOBS_FILE_NAME: &str = "sent-blobs-1";
 
@@ -103,14 +113,13 @@ impl Deployment {
     /// Publishes `tree`, which holds the site's pool, and leaves the servers stopped.
     pub fn create(
         options: &DeployedBenchmarkOptions,
-        name: &str,
-        kind: ServerKind,
-        binary: &Path,
+        server: &Server,
         site: &Site,
         tree: &Path,
     ) -> Result<Self> {
+        let (kind, binary) = (server.kind, &server.binary);
         let mut deployment = Self {
-            name: name.into(),
+            name: server.name.clone(),
             roles: Vec::new(),
             confirmed_version: AtomicU32::new(0),
             publish_figures: Figures::new(),
@@ -127,6 +136,7 @@ impl Deployment {
             site.write_update(update_directory, 1)?;
             let group = ProcessGroup::create(&options.directory)?;
             let mut settings = options.cluster.clone();
+            settings.origins = server.origin_count;
             let workers = format!("workers={}", options.workers);
             settings.edge_set.insert(0, format!("relay.{workers}"));
             settings.origin_set.insert(0, workers);

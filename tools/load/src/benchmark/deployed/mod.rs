@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use super::isolation::{CpuAllocation, delete_files, drop_kernel_caches, prefault_memory};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use deployment::{Deployment, ServerKind};
+use deployment::{Deployment, Server, ServerKind};
 use figures::compute_marginal_figures;
 use humantime::parse_duration;
 use phase::{Phase, PhaseRunner, estimate_cached_size};
@@ -62,6 +62,9 @@ pub struct DeployedBenchmarkOptions {
         default_value = "cold-medium,warm-light,warm-heavy"
     )]
     phases: Vec<Phase>,
+    /// Also measure the last --splitkey with these numbers of origins
+    #[arg(long, value_delimiter = ',')]
+    more_origins: Vec<usize>,
     /// Workers of each origin, edge and nginx
     #[arg(long, default_value = "4")]
     workers: NonZeroUsize,
@@ -109,8 +112,7 @@ pub struct DeployedBenchmarkOptions {
 }
 
 impl DeployedBenchmarkOptions {
-    /// Lists the name, kind and binary of each server.
-    fn list_servers(&self) -> Result<Vec<(String, ServerKind, PathBuf)>> {
+    fn list_servers(&self) -> Result<Vec<Server>> {
         let mut servers = Vec::new();
         for &kind in self.servers.iter().chain([&ServerKind::Peer]) {
             let binaries = match kind {
@@ -127,7 +129,19 @@ impl DeployedBenchmarkOptions {
                     (ServerKind::Splitkey, _) => format!("{number}-{file_name}"),
                     _ => format!("{}:{number}", get_value_name(&kind)),
                 };
-                servers.push((name, kind, binary.clone()));
+                servers.push(Server {
+                    name,
+                    kind,
+                    binary: binary.clone(),
+                    origin_count: self.cluster.origins,
+                });
+            }
+            if let (ServerKind::Splitkey, Some(last)) = (kind, servers.last().cloned()) {
+                servers.extend(self.more_origins.iter().map(|&origin_count| Server {
+                    name: format!("{origin_count}-origins"),
+                    origin_count,
+                    ..last.clone()
+                }));
             }
         }
         Ok(servers)
@@ -181,10 +195,10 @@ fn run_traffic(
 
     let mut deployments = Vec::new();
     let mut publish_series = Vec::new();
-    for (name, kind, binary) in &servers {
-        let deployment = Deployment::create(options, name, *kind, binary, &site, tree)?;
+    for server in &servers {
+        let deployment = Deployment::create(options, server, &site, tree)?;
         publish_series.push(Series {
-            name: name.clone(),
+            name: server.name.clone(),
             runs: vec![deployment.publish_figures.clone()],
         });
         deployments.push(deployment);
@@ -207,8 +221,8 @@ fn run_traffic(
     );
 
     let create_all_series = || {
-        Vec::from_iter(servers.iter().map(|(name, ..)| Series {
-            name: name.clone(),
+        Vec::from_iter(servers.iter().map(|server| Series {
+            name: server.name.clone(),
             runs: Vec::new(),
         }))
     };
@@ -217,7 +231,7 @@ fn run_traffic(
     for seed in (options.seed..).take(options.rounds.get() as usize) {
         for position in 0..servers.len() {
             let server_index = (seed as usize + position) % servers.len();
-            let (name, deployment) = (&servers[server_index].0, &mut deployments[server_index]);
+            let (name, deployment) = (&servers[server_index].name, &mut deployments[server_index]);
             deployment.start(options, cpus)?;
             report_progress(&format!("is served by {name}"));
             let mut runner = PhaseRunner::new(options, &site, deployment, cpus, seed);
