@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod bucket;
 pub mod clients;
 pub mod cluster;
 pub mod credentials;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_catalog::ConsensusConfig;
 use splitkey_http::HttpConfig;
 use splitkey_link::{CredentialFiles, Endpoint};
-use splitkey_replication::PublishingConfig;
+use splitkey_replication::{PublishingConfig, StoreConfig};
 pub use splitkey_tagging::TaggingConfig;
 use splitkey_tls::TlsConfig;
 
@@ -62,6 +62,8 @@ pub struct OriginConfig {
     pub consensus: ConsensusConfig,
     #[serde(default)]
     pub publishing: PublishingConfig,
+    #[serde(default)]
+    pub store: StoreConfig,
 }
 
 fn get_default_metrics_address() -> SocketAddr {

@@ -10,7 +10,7 @@ use splitkey_catalog::{Catalog, ConsensusConfig};
 use splitkey_link::{
     Credentials, Endpoint, Listeners, NodeListener, Protocol, Role, digest::TokenSigner, rpc,
 };
-use splitkey_replication::Replicator;
+use splitkey_replication::{BucketStore, Replicator};
 use splitkey_store::{BlobStore, create_private_directory};
 use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
@@ -71,6 +71,7 @@ fn open_files<'a>(
 impl OriginNode {
     /// Checks what [`Self::start`] needs, apart from its port and its data directory.
     pub fn check_files(config: &OriginConfig, credentials: &Credentials) -> anyhow::Result<()> {
+        config.store.open_bucket()?;
         open_files(config, &credentials.identity().name).map(drop)
     }
 
@@ -109,6 +110,12 @@ impl OriginNode {
             tracing::error!("cannot move repaired files back to {blob_directory:?}: {error}");
         }
         let store = BlobStore::open(blob_directory).context("key `data_directory`")?;
+        let bucket = BucketStore::open(
+            &config.store,
+            &config.data_directory,
+            config.region.clone(),
+            config.publishing.min_free_space,
+        )?;
         let tagging = Tagging::start(&config.tagging, store.clone(), config.workers.get())?;
         let descriptor_exchange = DescriptorExchange {
             table: tagging.get_descriptors().clone(),
@@ -138,9 +145,11 @@ impl OriginNode {
             name.clone(),
             credentials,
             store.clone(),
+            bucket,
             catalog.clone(),
         );
         let admission = Admission::new(&config.admission);
+        replicator.set_uplink(admission.create_peer_uplink());
         let token_signer = Arc::new(TokenSigner::generate());
         let fleet = Fleet::start(catalog.clone(), token_signer.clone());
         let (sha256_cache, hashing) = relay::Sha256Cache::new(store.clone());

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use splitkey_store::SourceRole;
 use tokio::time::{sleep, timeout};
 
 use super::Replicator;
@@ -15,12 +16,14 @@ const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 impl Replicator {
-    /// Calls `set_catching_up` with whether this origin lags or fails [`Self::check_disk`]. Returns
-    /// when the catalog stops.
+    /// Calls `set_catching_up` with whether this origin lags, cannot use the site's bucket or fails
+    /// [`Self::check_disk`]. Returns when the catalog stops.
     pub async fn watch_catch_up(self, set_catching_up: impl Fn(bool)) {
         let is_lagging = AtomicBool::new(true);
-        let report_state =
-            || set_catching_up(is_lagging.load(Relaxed) || self.check_disk().is_err());
+        let report_state = || {
+            let lacks_bucket = self.0.store.get_source_role() == SourceRole::FailingPrimary;
+            set_catching_up(is_lagging.load(Relaxed) || lacks_bucket || self.check_disk().is_err())
+        };
         let watch_disk = async {
             loop {
                 sleep(DISK_CHECK_INTERVAL).await;

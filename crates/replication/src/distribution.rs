@@ -13,8 +13,8 @@ use tokio::time::sleep;
 use super::{Replicator, admin::RequestError, peer_api::StoreBlobs, replicator::PROBE_DELAY};
 
 impl Replicator {
-    /// Returns once `blobs` are durable on a majority of the voters of `view`. The other origins
-    /// continue in the background. The blobs must already be reserved in the log.
+    /// Returns once `blobs` are durable: in the site's bucket, or on a majority of the voters of `view`.
+    /// The other origins continue in the background. The blobs must already be reserved in the log.
     pub(super) async fn store_on_majority(
         &self,
         view: &ClusterView,
@@ -22,6 +22,9 @@ impl Replicator {
     ) -> Result<(), RequestError> {
         if blobs.is_empty() {
             return Ok(());
+        }
+        if self.writes_to_bucket() {
+            return self.store_in_bucket(blobs.to_vec()).await;
         }
         let list_members = |is_voter| {
             let members = view.members.iter();
@@ -68,6 +71,9 @@ impl Replicator {
 
     /// Returns once every origin has stored `blobs`, has failed to, or has stopped responding.
     pub(super) async fn store_on_all(&self, blobs: Arc<[BlobRef]>) {
+        if self.writes_to_bucket() {
+            return;
+        }
         let view = self.get_cluster_view();
         let members = view.members.iter().map(|member| &member.endpoint);
         let responsive = members.filter(|member| !self.0.catalog.is_silent(&member.name));

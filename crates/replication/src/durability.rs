@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, future::join_all};
 use rustc_hash::FxHashSet;
 use splitkey_admin_api::publishing::CopyCheck;
-use splitkey_catalog::ClusterView;
+use splitkey_catalog::{ClusterView, state::StorePhase};
 use splitkey_store::BlobRef;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -55,7 +55,20 @@ impl Replicator {
     /// Counts the copies of `blobs`, which must be retained. Those to upload are recorded as
     /// unconfirmed before this returns, so no later check relies on what a failed upload leaves.
     pub(super) async fn check_copies(&self, blobs: &[BlobRef]) -> Result<CopyCheck, RequestError> {
-        let view = self.get_cluster_view();
+        let (view, state) = (self.get_cluster_view(), self.get_applied_state());
+        let unstored;
+        let blobs = match state.get_store_phase() {
+            StorePhase::Local => blobs,
+            phase => {
+                unstored = self.select_unstored(state, blobs.into()).await?;
+                if phase == StorePhase::Bucket {
+                    return Ok(CopyCheck {
+                        blobs_to_upload: unstored,
+                    });
+                }
+                &unstored
+            }
+        };
         let shortages = self.find_shortages(&view, blobs).await?;
         if shortages.is_empty() {
             return Ok(CopyCheck::default());

@@ -5,7 +5,7 @@ use std::{io, path::PathBuf, time::Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
-use splitkey_catalog::CatalogState;
+use splitkey_catalog::{CatalogState, state::StorePhase};
 use splitkey_store::{BlobRef, BlobStore, is_small};
 
 use super::peer_holds::PeerHolds;
@@ -42,7 +42,7 @@ pub(super) struct Inventory {
 }
 
 /// Stands for a blob in sets of millions, at 16 bytes instead of 40.
-fn abbreviate_blob(blob: BlobRef) -> u128 {
+pub(super) fn abbreviate_blob(blob: BlobRef) -> u128 {
     u128::from_le_bytes(std::array::from_fn(|index| blob.hash.0[index])) ^ u128::from(blob.size)
 }
 
@@ -118,14 +118,17 @@ impl Inventory {
     pub fn list_missing(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut checked_state = self.checked_state.lock();
         let (mut unlisted, mut candidates) = (Vec::new(), Vec::new());
-        if checked_state.generation() == 0 {
+        let get_phase_version =
+            |state: &CatalogState| state.get_bucket().get_summary().phase_version;
+        let has_new_phase = get_phase_version(&checked_state) < get_phase_version(state);
+        if checked_state.generation() == 0 || has_new_phase {
             unlisted = self.find_unlisted(state)?;
         } else {
-            state.visit_retained_blobs(&checked_state, |blob| candidates.push(blob));
+            state.visit_local_blobs(&checked_state, |blob| candidates.push(blob));
         }
         let has_expired = checked_state.get_expiry_version() < state.get_expiry_version()
             || checked_state.get_takedown_version() < state.get_takedown_version();
-        if has_expired || checked_state.generation() < state.generation() {
+        if has_expired || has_new_phase || checked_state.generation() < state.generation() {
             *checked_state = state.clone();
         }
         let mut unverified = self.store.take_damage_reports();
@@ -133,6 +136,9 @@ impl Inventory {
             unverified.remove(blob);
         }
         unverified.retain(|blob| !self.store.contains(*blob));
+        for blobs in [&mut *self.missing.lock(), &mut unverified] {
+            blobs.retain(|blob| checked_state.needs_local_copy(*blob));
+        }
         let previous = std::mem::take(&mut *self.missing.lock());
         if has_expired {
             unverified.extend(previous);
@@ -193,7 +199,7 @@ impl Inventory {
             .collect::<io::Result<Vec<_>>>()?;
         listed.sort_unstable();
         let mut unlisted = Vec::new();
-        state.visit_retained_blobs(&CatalogState::default(), |blob| {
+        state.visit_local_blobs(&CatalogState::default(), |blob| {
             if listed.binary_search(&abbreviate_blob(blob)).is_err() {
                 unlisted.push(blob);
             }
@@ -224,13 +230,16 @@ impl Inventory {
     /// It examines each one, because [`Self::list_missing`] learns of an unreadable pack only later.
     pub fn list_missing_small(&self, state: &CatalogState) -> Vec<BlobRef> {
         let (mut missing, mut batch) = (Vec::new(), Vec::new());
-        state.visit_retained_blobs(&CatalogState::default(), |blob| {
+        state.visit_local_blobs(&CatalogState::default(), |blob| {
             batch.extend(Some(blob).filter(is_small));
             if batch.len() == EXAMINATION_BATCH_LENGTH {
                 missing.extend(self.store.select_absent(std::mem::take(&mut batch)));
             }
         });
-        batch.extend(iter_reserved_blobs(state).filter(is_small));
+        batch.extend(
+            iter_reserved_blobs(state)
+                .filter(|blob| is_small(blob) && state.needs_local_copy(*blob)),
+        );
         missing.extend(self.store.select_absent(batch));
         missing
     }
@@ -316,9 +325,12 @@ impl Inventory {
 
     fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
         let mut retained = Vec::new();
-        state.visit_retained_blobs(&CatalogState::default(), |blob| {
-            retained.push(abbreviate_blob(blob))
-        });
+        // During a move, a copy stays although the bucket has one too.
+        if state.get_store_phase() != StorePhase::Bucket {
+            state.visit_retained_blobs(&CatalogState::default(), |blob| {
+                retained.push(abbreviate_blob(blob))
+            });
+        }
         let mut reserved = Vec::from_iter(iter_reserved_blobs(state).map(abbreviate_blob));
         retained.sort_unstable();
         reserved.sort_unstable();

@@ -4,6 +4,7 @@
 
 mod admin;
 mod audit;
+mod bucket;
 mod catch_up;
 mod clock;
 mod copies;
@@ -18,6 +19,7 @@ mod metrics;
 mod packs;
 mod peer_api;
 mod peer_holds;
+mod peer_ranges;
 mod peer_routes;
 mod peer_source;
 mod progress;
@@ -34,8 +36,10 @@ mod voter_check;
 use std::time::Duration;
 
 pub use admin::create_routes;
+pub use bucket::{BucketStore, StoreConfig};
 use bytesize::ByteSize;
 pub use free_space::compute_reserve;
+pub use peer_ranges::Uplink;
 pub use replicator::Replicator;
 use serde::{Deserialize, Serialize};
 

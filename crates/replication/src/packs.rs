@@ -15,8 +15,8 @@ use super::{Replicator, admin::RequestError, metrics::SENT_BYTES};
 
 /// Uploads and downloads of one credential, each of which has a thread. A publish has up to 32.
 const MAX_CLIENT_TRANSFERS: usize = 1024;
-/// The blobs of a pack whose remote reads overlap.
-const READ_AHEAD_COUNT: usize = 8;
+/// The blobs of a pack whose remote reads overlap: from other origins, and from a bucket.
+const READ_AHEAD_COUNTS: [usize; 2] = [8, 32];
 
 impl Replicator {
     /// Fails if the credential `name` has [`MAX_CLIENT_TRANSFERS`] in progress.
@@ -68,7 +68,7 @@ impl Replicator {
         &self,
         blobs: Vec<BlobRef>,
         absent: FxHashSet<BlobRef>,
-        permit: OwnedSemaphorePermit,
+        permit: impl Send + 'static,
     ) -> Body {
         let (store, header, mut buffer) = (
             self.0.store.clone(),
@@ -76,9 +76,10 @@ impl Replicator {
             vec![0; pack::CHUNK_SIZE],
         );
         let mut read_ahead_end = 0;
+        let read_ahead_count = READ_AHEAD_COUNTS[usize::from(store.is_cache())];
         let write_content = move |index: usize, output: &mut dyn Write| {
             let (blob, _permit) = (blobs[index], &permit);
-            let end = blobs.len().min(index + READ_AHEAD_COUNT);
+            let end = blobs.len().min(index + read_ahead_count);
             for &blob in &blobs[std::mem::replace(&mut read_ahead_end, end)..end] {
                 if let Some(reader) = store.get_remote_reader().filter(|_| absent.contains(&blob)) {
                     Segment::list(blob)

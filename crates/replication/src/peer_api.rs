@@ -1,11 +1,14 @@
 //! Requests between origins.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Role,
     rpc::{Limits, Route, Rpc},
 };
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, Segment};
 
 use super::{clock::ClockReading, exchange::Availability};
 
@@ -21,6 +24,18 @@ const fn declare_route(path: &'static str) -> Route {
 pub(super) const PACK_ROUTE: Route = declare_route("/origin/publishing/pack");
 /// Takes a segment and returns its verified stream.
 pub(super) const SEGMENT_ROUTE: Route = declare_route("/origin/publishing/segment");
+
+/// Takes a [`RangeRequest`] and returns its verified stream, within the uplink cap. Release 0.4.0 lacks it.
+pub(super) const RANGE_ROUTE: Route = declare_route("/origin/publishing/range");
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RangeRequest {
+    pub blob: BlobRef,
+    /// Whole groups of one segment.
+    pub range: Range<u64>,
+    /// Has the origin fetch what it lacks from the bucket. `range` must then be a whole segment.
+    pub may_fetch: bool,
+}
 
 /// Has the origin pull blobs, and returns those that it still lacks.
 pub(super) struct StoreBlobs;
@@ -93,4 +108,37 @@ impl Rpc for GetClocks {
     const ROUTE: Route = declare_route("/origin/publishing/clocks");
     type Request = ();
     type Reply = ClockReading;
+}
+
+/// Returns why the origin cannot read the marker with this name in its bucket, or `None` if it can.
+pub(super) struct CheckMarker;
+
+impl Rpc for CheckMarker {
+    const ROUTE: Route = declare_route("/origin/store/check-marker");
+    type Request = u64;
+    type Reply = Option<String>;
+}
+
+/// What an origin's responses and uploads need of the bucket.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BucketUse {
+    pub held_blobs: FxHashSet<BlobRef>,
+    pub oldest_upload_epoch: Option<u32>,
+}
+
+pub(super) struct GetBucketUse;
+
+impl Rpc for GetBucketUse {
+    const ROUTE: Route = declare_route("/origin/store/use");
+    type Request = ();
+    type Reply = BucketUse;
+}
+
+/// Tells whether the origin's cache of the bucket has all of these segments.
+pub(super) struct HasCachedSegments;
+
+impl Rpc for HasCachedSegments {
+    const ROUTE: Route = declare_route("/origin/store/cached");
+    type Request = Vec<Segment>;
+    type Reply = bool;
 }

@@ -17,7 +17,11 @@ impl Replicator {
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_peer_pack(blobs)
         };
+        let send_range =
+            |State(replicator): State<Self>, Postcard(request)| replicator.send_range(request);
         (self.0.exchange.create_routes())
+            .merge(self.create_bucket_routes())
+            .add_route(RANGE_ROUTE, post(send_range).with_state(self.clone()))
             .add_rpc(StoreBlobs, async move |_, blobs| {
                 let storing = storer
                     .0

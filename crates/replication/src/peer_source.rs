@@ -1,20 +1,22 @@
-//! The other origins as the source of the content that this one lacks. A peer sends only its own
-//! copies, so no request goes round in a circle.
+//! The source of the content that this origin lacks: the site's bucket if that has it, and otherwise the
+//! other origins. Those send only their own copies, so no request goes round in a circle.
 
 use std::{
     collections::HashMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use splitkey_link::Endpoint;
-use splitkey_store::{BlobRef, RemoteSource, SEGMENT_SIZE, Segment, VerifiedSegment};
+use splitkey_store::{
+    BlobRef, CacheClass, RemoteSource, SEGMENT_SIZE, Segment, SourceRole, VerifiedSegment,
+};
 use tokio::{sync::Semaphore, time::timeout};
 
-use super::Replicator;
+use super::{Replicator, peer_api::RangeRequest};
 
 /// Both count the time in which the origins that were asked send no segment data, so concurrent reads
 /// on a slow link neither multiply nor fail.
@@ -49,7 +51,16 @@ impl PeerSource {
         peers
     }
 
-    async fn read_from_peers(&self, segment: Segment) -> Option<VerifiedSegment> {
+    async fn read_from_peers(
+        &self,
+        segment: Segment,
+        range: Range<u64>,
+    ) -> Option<VerifiedSegment> {
+        let request = &RangeRequest {
+            blob: segment.blob,
+            range,
+            may_fetch: false,
+        };
         let (peers, exchange) = (self.list_peers_for(segment), &self.replicator.0.exchange);
         let (mut unasked_peers, mut pending_peers) = (peers.iter(), Vec::<&Endpoint>::new());
         let (mut reads, mut progressed_at) = (FuturesUnordered::new(), Instant::now());
@@ -60,7 +71,7 @@ impl PeerSource {
             if (reads.is_empty() || progressed_at.elapsed() >= HEDGE_DELAY)
                 && let Some(peer) = unasked_peers.next()
             {
-                reads.push(async move { (peer, self.read_from_peer(peer, segment).await) });
+                reads.push(async move { (peer, self.read_from_peer(peer, request).await) });
                 pending_peers.push(peer);
                 progressed_at = Instant::now();
             }
@@ -79,20 +90,14 @@ impl PeerSource {
     async fn read_from_peer(
         &self,
         peer: &Endpoint,
-        segment: Segment,
+        request: &RangeRequest,
     ) -> anyhow::Result<VerifiedSegment> {
         let window = (self.windows.lock().entry(peer.name.clone()))
             .or_insert_with(|| Arc::new(Semaphore::new(PEER_WINDOW)))
             .clone();
-        let _permits = window.acquire_many(segment.size() as u32).await?;
-        let encoded = (self.replicator.0.exchange)
-            .request_segment(peer, segment)
-            .await?;
-        let verified = VerifiedSegment::decode(segment, &encoded).with_context(|| {
-            format!("{} sent a segment that does not match its hash", peer.name)
-        })?;
-        super::metrics::REMOTE_READ_BYTES.inc_by(segment.size());
-        Ok(verified)
+        let length = request.range.end - request.range.start;
+        let _permits = window.acquire_many(length as u32).await?;
+        self.replicator.read_peer_range(peer, request).await
     }
 
     async fn query_peers(&self, blob: BlobRef) -> bool {
@@ -106,11 +111,42 @@ impl PeerSource {
 }
 
 impl RemoteSource for PeerSource {
-    fn fetch_segment(&self, segment: Segment) -> BoxFuture<'_, Option<VerifiedSegment>> {
-        self.read_from_peers(segment).boxed()
+    fn fetch_range(
+        &self,
+        segment: Segment,
+        range: Range<u64>,
+    ) -> BoxFuture<'_, Option<VerifiedSegment>> {
+        async move {
+            let (replicator, blob) = (&self.replicator, segment.blob);
+            if self.get_role() == SourceRole::Fallback {
+                return self.read_from_peers(segment, range).await;
+            }
+            if replicator.is_only_in_bucket(blob).await {
+                return replicator.fetch_stored_segment(segment).await;
+            }
+            // During a move the origins' disks come first, because they also work while the bucket fails.
+            match self.read_from_peers(segment, range).await {
+                None => replicator.fetch_stored_segment(segment).await,
+                content => content,
+            }
+        }
+        .boxed()
     }
 
-    fn contains(&self, blob: BlobRef) -> BoxFuture<'_, bool> {
-        self.query_peers(blob).boxed()
+    fn contains(&self, blob: BlobRef, range: Range<u64>) -> BoxFuture<'_, bool> {
+        async move {
+            self.get_role() != SourceRole::Fallback
+                && (self.replicator.is_cached_in_region(blob, range)).await
+                || !self.replicator.is_only_in_bucket(blob).await && self.query_peers(blob).await
+        }
+        .boxed()
+    }
+
+    fn get_role(&self) -> SourceRole {
+        self.replicator.0.bucket.get_source_role()
+    }
+
+    fn get_cache_class(&self, segment: Segment) -> Option<CacheClass> {
+        self.replicator.get_cache_class(segment)
     }
 }

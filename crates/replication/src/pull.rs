@@ -129,7 +129,10 @@ impl Replicator {
             let Transfer {
                 replicator, blobs, ..
             } = &transfer;
-            let pull = replicator.pull_from_peers(blobs.clone(), is_urgent);
+            let pull = async {
+                replicator.pull_from_peers(blobs.clone(), is_urgent).await;
+                replicator.pull_from_bucket(blobs.clone()).await;
+            };
             replicator.0.stop_signal.run_until_cancelled(pull).await;
         });
         for token in &tokens {

@@ -60,6 +60,7 @@ pub(super) async fn repair_reported_blobs(replicator: Replicator) {
         if let Ok(blob) = report
             && !replicator.is_fetching(blob)
             && !is_taken_down(&replicator, blob)
+            && !replicator.writes_to_bucket()
             && let Err(error) = replicator.ensure_blob(blob).await
         {
             tracing::debug!("cannot repair a blob at once: {error:#}");

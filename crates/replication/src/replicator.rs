@@ -1,6 +1,10 @@
 //! The state that an origin's publishing handlers and background tasks share.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -15,9 +19,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    PublishingConfig,
+    BucketStore, PublishingConfig, Uplink,
     admin::CommitQueue,
-    audit, clock,
+    audit, bucket, clock,
     copies::MAX_EXAMINATION_COUNT,
     disk_probe::DiskProbe,
     exchange::Exchange,
@@ -40,6 +44,8 @@ pub(super) struct ReplicatorState {
     pub name: String,
     pub config: PublishingConfig,
     pub store: BlobStore,
+    pub bucket: BucketStore,
+    pub uplink: OnceLock<Arc<dyn Uplink>>,
     pub catalog: Catalog,
     pub commit_queue: CommitQueue,
     pub inventory: Inventory,
@@ -81,8 +87,10 @@ impl Replicator {
         name: String,
         credentials: &Credentials,
         store: BlobStore,
+        mut bucket: BucketStore,
         catalog: Catalog,
     ) -> Self {
+        let cache = bucket.cache.take();
         metrics::register_metrics();
         let free_space = Arc::new(FreeSpace::new(store.clone(), config.min_free_space));
         let replicator = Self(Arc::new(ReplicatorState {
@@ -97,6 +105,8 @@ impl Replicator {
             check_permits: Mutex::default(),
             inventory: Inventory::new(store.clone()),
             store,
+            bucket,
+            uplink: OnceLock::new(),
             catalog,
             control_client: rpc::Client::new(credentials.clone()),
             store_client: rpc::Client::new(credentials.clone()),
@@ -112,12 +122,12 @@ impl Replicator {
             complete_generation: watch::Sender::new(0),
             runtime: tokio::runtime::Handle::current(),
         }));
-        (replicator.0.store).attach_remote_source(PeerSource::new(replicator.clone()));
+        (replicator.0.store).attach_remote_source(PeerSource::new(replicator.clone()), cache);
         let checker = replicator.clone();
         replicator.0.catalog.set_blob_check(move |request| {
             voter_check::check_voters(checker.clone(), request).boxed()
         });
-        for task in [
+        let tasks = [
             repair::repair_missing_blobs(replicator.clone()).boxed(),
             repair::repair_reported_blobs(replicator.clone()).boxed(),
             peer_holds::send_holds_periodically(replicator.clone()).boxed(),
@@ -130,7 +140,8 @@ impl Replicator {
             unconfirmed_blobs::confirm_periodically(replicator.clone()).boxed(),
             replicator.0.disk_probe.clone().probe_periodically().boxed(),
             clock::run_stopwatch(replicator.clone()).boxed(),
-        ] {
+        ];
+        for task in tasks.into_iter().chain(bucket::list_tasks(&replicator)) {
             let stop_signal = replicator.0.stop_signal.clone();
             splitkey_link::spawn_supervised(stop_signal.run_until_cancelled_owned(task).map(drop));
         }

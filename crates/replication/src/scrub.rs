@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
-use splitkey_catalog::CatalogState;
+use splitkey_catalog::{CatalogState, state::StorePhase};
 use splitkey_store::{BlobRef, ReadError};
 use tokio::time::sleep;
 
@@ -37,6 +37,9 @@ pub(super) async fn recheck_damage_periodically(replicator: Replicator) {
 
 fn list_part(state: &CatalogState, part: u8) -> FxHashSet<BlobRef> {
     let mut blobs = FxHashSet::default();
+    if state.get_store_phase() == StorePhase::Bucket {
+        return blobs;
+    }
     state.visit_retained_blobs(&CatalogState::default(), |blob| {
         blobs.extend((get_part(blob) == part).then_some(blob));
     });

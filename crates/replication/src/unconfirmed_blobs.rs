@@ -44,7 +44,7 @@ impl Replicator {
         self.remove_records(&blobs, &state).await
     }
 
-    async fn remove_records(
+    pub(super) async fn remove_records(
         &self,
         blobs: &[BlobRef],
         state: &CatalogState,

@@ -172,6 +172,8 @@ pub(crate) struct BlobFile {
     offset: u64,
     /// The tree from the segment nodes upward.
     upper_levels: TreeLevels,
+    /// Set if `file` has only this segment's content, and then its proof.
+    cached_segment: Option<Segment>,
 }
 
 impl BlobFile {
@@ -182,6 +184,15 @@ impl BlobFile {
             file,
             offset,
             upper_levels: TreeLevels::default(),
+            cached_segment: None,
+        }
+    }
+
+    /// Only `segment` may be read from the result.
+    pub fn from_cached_segment(file: File, segment: Segment) -> Self {
+        Self {
+            cached_segment: Some(segment),
+            ..Self::from_pack(Arc::new(file), 0, segment.blob)
         }
     }
 
@@ -202,6 +213,7 @@ impl BlobFile {
             file: Arc::new(file),
             offset: 0,
             upper_levels: TreeLevels::default(),
+            cached_segment: None,
         };
         if blob.size > SEGMENT_SIZE {
             let first_index = blob.size.div_ceil(GROUP_SIZE);
@@ -216,6 +228,14 @@ impl BlobFile {
 
     /// Reads and verifies the proof of `part`, which must lie within one segment.
     pub fn read_proof(&self, part: &Range<u64>, mode: IoMode) -> Result<Proof, ReadError> {
+        if let Some(range) = self.cached_segment.map(|segment| segment.range()) {
+            let mut encoded = vec![0; Proof::get_encoded_size(self.blob, &range)];
+            if !encoded.is_empty() {
+                self.read_exact_at(&mut encoded, range.end, mode)?;
+            }
+            return Proof::decode(self.blob, &range, &encoded)
+                .map_err(|_| ReadError::Corrupt(self.blob));
+        }
         let segment_node = get_segment_node(Segment::from_offset(self.blob, part.start));
         let leaves = if self.blob.size > GROUP_SIZE {
             self.read_nodes(segment_node.clone(), mode)?
@@ -272,7 +292,10 @@ impl BlobFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: IoMode) -> Result<(), ReadError> {
-        mode.read_exact_at(&self.file, buffer, self.offset + offset)
+        let start = self
+            .cached_segment
+            .map_or(0, |segment| segment.range().start);
+        mode.read_exact_at(&self.file, buffer, self.offset + offset - start)
             .map_err(|error| ReadError::from_io(self.blob, error))
     }
 }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::{
-    BlobRef, BlobStore, Proof, ReadError, blob_store::READ_SIZE, io_mode::IoMode,
-    stream::list_parts,
+    BlobRef, BlobStore, Proof, ReadError, Segment, blob_file::BlobFile, blob_store::READ_SIZE,
+    io_mode::IoMode, stream::list_parts,
 };
 
 pub(crate) struct Encoder {
@@ -17,6 +17,7 @@ pub(crate) struct Encoder {
     postponed: Option<Range<u64>>,
     /// The proof of the current part, once its first chunk has been encoded.
     proof: Option<Proof>,
+    may_use_cache: bool,
 }
 
 impl Encoder {
@@ -27,7 +28,14 @@ impl Encoder {
             remaining: range,
             postponed: None,
             proof: None,
+            may_use_cache: true,
         }
+    }
+
+    /// Makes it read only the durable copy.
+    pub fn bypass_cache(mut self) -> Self {
+        self.may_use_cache = false;
+        self
     }
 
     /// Makes the data start at `first_offset`, if that is past the start. The range must then be one part.
@@ -47,7 +55,7 @@ impl Encoder {
             return Ok(None);
         };
         let end = part.end.min(part.start + READ_SIZE);
-        let chunk = self.store.read_file(blob, mode, |file| {
+        let encode_chunk = |file: &BlobFile| {
             let read_chunk = |prefix: &[u8], proof| {
                 let mut chunk = vec![0; prefix.len() + (end - part.start) as usize];
                 chunk[..prefix.len()].copy_from_slice(prefix);
@@ -62,7 +70,15 @@ impl Encoder {
             let chunk = read_chunk(&proof.encode(&proved_range), &proof)?;
             self.proof = Some(proof);
             Ok(chunk)
-        })?;
+        };
+        let chunk = match self.may_use_cache {
+            true => (self.store).read_segment_file(
+                Segment::from_offset(blob, part.start),
+                mode,
+                encode_chunk,
+            ),
+            false => self.store.read_file(blob, mode, encode_chunk),
+        }?;
         self.remaining.start = end;
         if end == part.end {
             match self.postponed.take() {

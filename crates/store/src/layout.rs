@@ -29,7 +29,7 @@ pub(crate) fn list_directory(directory: &Path) -> io::Result<Vec<BlobRef>> {
     }
 }
 
-fn parse_file_name(name: &str) -> Option<BlobRef> {
+pub(crate) fn parse_file_name(name: &str) -> Option<BlobRef> {
     let (hash, size) = name.split_once('-')?;
     Some(BlobRef {
         hash: hash.parse().ok()?,

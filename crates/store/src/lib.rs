@@ -20,6 +20,7 @@ mod pin;
 mod proof;
 mod remote;
 mod segment;
+mod segment_cache;
 pub mod stream;
 mod tree;
 mod verified_segment;
@@ -35,7 +36,10 @@ pub use ownership::create_private_directory;
 pub use partial_blob::PartialBlob;
 pub use pin::BlobPin;
 pub use proof::{GROUP_SIZE, Proof, VerifyError, align_to_groups};
-pub use remote::{MAX_FETCH_COUNT, RemoteReader, RemoteSource};
+pub use remote::{MAX_FETCH_COUNT, RemoteReader, RemoteSource, SourceRole};
 pub use segment::{RendezvousSeed, SEGMENT_SIZE, Segment};
+pub use segment_cache::{
+    CacheClass, CacheDiskConfig, CacheUsage, MAX_CACHED_BLOB_SIZE, SegmentCache,
+};
 pub use tree::BlobTree;
 pub use verified_segment::VerifiedSegment;

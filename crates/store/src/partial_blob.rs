@@ -10,7 +10,7 @@ use crate::{
     BlobRef, GROUP_SIZE, Segment, StagedBlob,
     blob_file::{close_file, get_node_offset, get_segment_node},
     proof::compute_node,
-    verified_segment::verify_segment,
+    verified_segment::verify_range,
 };
 
 /// Methods block. Dropping it before [`Self::finish`] deletes what was written.
@@ -53,7 +53,7 @@ impl PartialBlob {
         let blob = self.blob;
         let segment = Segment { blob, index };
         let range = segment.range();
-        let (proof, content) = verify_segment(segment, encoded).ok_or_else(|| {
+        let (proof, content) = verify_range(segment, &range, encoded).ok_or_else(|| {
             let message = format!("content is not segment {index} of blob {}", blob.hash);
             io::Error::new(io::ErrorKind::InvalidData, message)
         })?;

@@ -30,6 +30,17 @@ impl Segment {
         (0..blob.size.div_ceil(SEGMENT_SIZE)).map(move |index| Self { blob, index })
     }
 
+    /// Lists the segments that hold the bytes `range` of `blob`.
+    pub fn list_overlapping(blob: BlobRef, range: Range<u64>) -> impl Iterator<Item = Self> {
+        let end = range.end.min(blob.size);
+        let end_index = if range.start < end {
+            end.div_ceil(SEGMENT_SIZE)
+        } else {
+            0
+        };
+        (range.start / SEGMENT_SIZE..end_index).map(move |index| Self { blob, index })
+    }
+
     /// Blob offsets of this segment; empty if `index` is past the end of the blob.
     pub fn range(&self) -> Range<u64> {
         let start = self.index.saturating_mul(SEGMENT_SIZE).min(self.blob.size);

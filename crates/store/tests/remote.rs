@@ -1,8 +1,11 @@
 //! Reads through a remote source.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::SeqCst},
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -31,7 +34,11 @@ fn encode_segment(store: &BlobStore, segment: Segment) -> Option<Bytes> {
 }
 
 impl RemoteSource for GatedSource {
-    fn fetch_segment(&self, segment: Segment) -> BoxFuture<'_, Option<VerifiedSegment>> {
+    fn fetch_range(
+        &self,
+        segment: Segment,
+        _: Range<u64>,
+    ) -> BoxFuture<'_, Option<VerifiedSegment>> {
         self.fetch_count.fetch_add(1, SeqCst);
         async move {
             self.permits.acquire().await.unwrap().forget();
@@ -40,7 +47,7 @@ impl RemoteSource for GatedSource {
         .boxed()
     }
 
-    fn contains(&self, blob: BlobRef) -> BoxFuture<'_, bool> {
+    fn contains(&self, blob: BlobRef, _: Range<u64>) -> BoxFuture<'_, bool> {
         std::future::ready(self.store.contains(blob)).boxed()
     }
 }
@@ -55,7 +62,7 @@ fn create_stores() -> (BlobStore, GatedSource, TempDir) {
         permits: Arc::new(Semaphore::new(0)),
         fetch_count: Arc::default(),
     };
-    local.attach_remote_source(source.clone());
+    local.attach_remote_source(source.clone(), None);
     (local, source, directory)
 }
 
@@ -81,7 +88,7 @@ async fn concurrent_reads_share_one_fetch_and_its_failure() {
     for (blob, is_present) in [(present, true), (absent, false), (present, true)] {
         let reads = join_all((0..20).map(|_| reader.read_segment(Segment { blob, index: 0 })));
         assert!(reads.await.iter().all(|read| read.is_some() == is_present));
-        assert_eq!(reader.contains(blob).await, is_present);
+        assert_eq!(reader.prepare_read(blob, 0..1).await, is_present);
     }
     assert_eq!(source.fetch_count.load(SeqCst), 2);
     assert_eq!((losses.try_recv(), losses.len()), (Ok(absent), 0));
@@ -91,7 +98,10 @@ async fn concurrent_reads_share_one_fetch_and_its_failure() {
 async fn fetches_are_bounded_and_end_with_their_last_reader() {
     let (store, source, _directory) = create_stores();
     let reader = store.get_remote_reader().unwrap();
-    let blobs = (0..=u8::MAX).map(|byte| BlobRef::from_content(&[byte]));
+    let blobs = (0..=u8::MAX).map(|byte| BlobRef {
+        size: SEGMENT_SIZE,
+        ..BlobRef::from_content(&[byte])
+    });
     let reads = join_all(blobs.map(|blob| reader.read_segment(Segment { blob, index: 0 })));
     tokio::select! {
         _ = reads => panic!("no fetch has a permit"),

@@ -53,6 +53,10 @@ pub use quota::Quota;
 use records::Records;
 pub use records::{
     ExtensionCommand,
+    bucket::{
+        BlobLocation, BucketCommand, BucketState, BucketSummary, Namespace, ObjectId, ObjectName,
+        StorePhase, StoredObject,
+    },
     confirmations::MAX_COMPARED_SIZE,
     edge_roster::{DEFAULT_EDGE_WEIGHT, EDGE_WEIGHT_RANGE, EdgeRoster, Invitation, RosterCommand},
     history_usage::HistoryUsage,
@@ -180,9 +184,10 @@ impl CatalogState {
                 batch_index,
                 changes,
             } => {
-                return self
-                    .get_outcome(id)
-                    .unwrap_or_else(|| self.stage_batch(id, batch_index, changes));
+                return self.get_outcome(id).unwrap_or_else(|| {
+                    (self.stage_batch(id, batch_index, changes))
+                        .inspect(|_| self.protect_staged_objects(id))
+                });
             }
             Command::Commit {
                 id,

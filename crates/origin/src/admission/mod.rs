@@ -13,6 +13,7 @@ mod fairness;
 mod handover;
 mod outage_reserve;
 mod passthrough;
+mod peer_uplink;
 mod tag_demand;
 mod uplink;
 

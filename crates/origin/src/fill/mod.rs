@@ -221,7 +221,7 @@ impl Transfer {
         let permits = self.permit.lock().take()?.semaphore().clone();
         let remote_read_permits = &self.edge.remote_read_permits[usize::from(self.unit.is_bulk())];
         let _remote_read_permit = remote_read_permits.acquire().await;
-        let content = reader.read_segment(self.unit.segment()).await?;
+        let content = (reader.read_range(self.unit.segment().blob, self.unit.range())).await?;
         let permit = permits.acquire_owned().await.ok();
         *self.permit.lock() = permit;
         Some(content)
@@ -293,8 +293,8 @@ async fn serve_segment(
     let mut chunks = chunks.boxed();
     let transfer = Transfer::start(server, &peer.name, unit).await?;
     // Only a response of this origin may depend on this origin alone. For any other, status 404 sends
-    // the edge to an origin that has the blob.
-    if transfer.server.store.is_pinned(blob) {
+    // the edge to an origin that has the blob. With a bucket, none need have it.
+    if transfer.server.store.is_cache() || transfer.server.store.is_pinned(blob) {
         let read_segment = transfer.clone().read_remote_segment();
         chunks = remote::continue_remotely(chunks, &request, read_segment);
     }

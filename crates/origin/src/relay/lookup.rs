@@ -44,9 +44,10 @@ impl RemoteLookup {
     pub async fn run(mut self) -> LookupResults {
         let (reader, content_blob) = (&self.reader, self.content_blob);
         let queries = Vec::from_iter(self.results.iter_mut().map(|lookup| async move {
-            lookup.is_present = lookup.is_present || reader.contains(lookup.blob).await;
+            let blob = lookup.blob;
+            lookup.is_present = lookup.is_present || reader.prepare_read(blob, 0..blob.size).await;
             if lookup.is_present && lacks_content(lookup, content_blob) {
-                lookup.content = read_remote_blob(reader, lookup.blob).await;
+                lookup.content = read_remote_blob(reader, blob).await;
             }
         }));
         let _ = tokio::time::timeout(REMOTE_LOOKUP_TIMEOUT, join_all(queries)).await;
@@ -81,8 +82,13 @@ impl LookupBatch {
                     *needs_content &= index < MAX_LOADING_CONNECTIONS;
                     let content =
                         needs_content.then(|| self.tagging.get_cache().try_load_blob(*blob));
-                    let is_present = (content.as_ref())
-                        .map_or_else(|| self.store.is_known_present(*blob), Option::is_some);
+                    let is_present = (content.as_ref()).map_or_else(
+                        || {
+                            self.store.is_range_cached(*blob, 0..blob.size)
+                                || self.store.is_known_present(*blob)
+                        },
+                        Option::is_some,
+                    );
                     results.extend(is_present.then(|| Lookup {
                         blob: *blob,
                         is_present,
@@ -110,7 +116,7 @@ impl LookupBatch {
             let content = needs_content.then(|| self.tagging.get_cache().load_blob(blob).ok());
             let content = content.flatten();
             let is_present = content.is_some() || self.store.contains(blob);
-            if !is_present {
+            if !is_present && !self.store.is_cache() {
                 self.store.report_damage(blob);
             }
             Lookup {
@@ -122,7 +128,10 @@ impl LookupBatch {
         let (mut finished, mut remote_lookups) = (Vec::new(), Vec::new());
         for (key, requests, mut results) in self.lookups {
             let content_blob = (requests.iter())
-                .find(|request| request.needs_content && request.allows_remote_content)
+                .find(|request| {
+                    request.needs_content
+                        && (request.allows_remote_content || self.store.is_cache())
+                })
                 .map(|request| request.blob);
             results.extend(requests.into_iter().map(run_lookup));
             let is_incomplete =

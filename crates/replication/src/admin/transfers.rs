@@ -24,8 +24,15 @@ const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) async fn find_missing(context: Context, request: FindMissing) -> Reply<FindMissing> {
     let (replicator, mut blobs) = (&context.replicator, request.blobs);
+    // A probe has no blobs, and must not depend on a majority.
+    if !blobs.is_empty() {
+        replicator.adopt_bucket_if_new().await?;
+        if replicator.writes_to_bucket() {
+            context.read_state().await?;
+            return (replicator.select_unstored(replicator.get_applied_state(), blobs)).await;
+        }
+    }
     let missing = replicator.find_missing(blobs.clone()).await;
-    // A probe must not depend on a majority.
     if missing.len() == blobs.len() {
         return Ok(missing);
     }
@@ -53,9 +60,11 @@ pub(super) async fn check_copies(context: Context, request: CheckCopies) -> Repl
         // A repeated path would multiply the memory.
         paths.sort_unstable();
         paths.dedup();
-        let children =
-            (paths.iter()).flat_map(|path| tree.iter_children(path, b"").into_iter().flatten());
-        let blobs = children.filter_map(|(_, entry)| entry.content.as_blob().copied());
+        let entries = paths.iter().flat_map(|path| {
+            let children = tree.iter_children(path, b"").into_iter().flatten();
+            children.map(|(_, entry)| entry).chain(tree.get_entry(path))
+        });
+        let blobs = entries.filter_map(|entry| entry.content.as_blob().copied());
         let blobs = Vec::from_iter(blobs.filter(|blob| !state.get_takedowns().contains(blob)));
         // The permit must outlast this thread's work even if the request is cancelled.
         (blobs, permit)
@@ -73,7 +82,9 @@ pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<G
     let missing = list_missing(replicator).await?;
     let mut blobs = replicator.check_copies(&missing).await?.blobs_to_upload;
     // A blob is recorded before it is uploaded, so the state is read after the stores.
-    blobs.extend(context.read_state().await?.iter_unconfirmed_blobs());
+    let state = context.read_state().await?;
+    blobs.extend(state.iter_unconfirmed_blobs());
+    blobs.extend((state.get_bucket().iter_damaged_segments()).map(|segment| segment.blob));
     blobs.sort_unstable();
     blobs.dedup();
     Ok(blobs)
@@ -83,6 +94,9 @@ pub(super) async fn check_space(
     context: Context,
     CheckSpace { size }: CheckSpace,
 ) -> Reply<CheckSpace> {
+    if context.replicator.writes_to_bucket() {
+        return Ok(());
+    }
     Ok((context.replicator)
         .run_blocking(move |inner| inner.free_space.check_size(size))
         .await?)
@@ -95,6 +109,9 @@ pub(super) async fn upload_stripe(
 ) -> Result<(), rpc::Rejection> {
     let notifier = replicator.clone();
     let _permit = replicator.acquire_client_permit(&peer.name)?;
+    if replicator.writes_to_bucket() {
+        return Ok(replicator.upload_stripe_to_bucket(body).await?);
+    }
     let receive = pack::receive_body(body, move |body| {
         let (stripe, mut input) = pack::decode_body::<Stripe>(body)?;
         let blob = stripe.blob;
@@ -138,6 +155,9 @@ pub(super) async fn upload_pack(
     body: Body,
 ) -> Result<(), rpc::Rejection> {
     let _permit = replicator.acquire_client_permit(&peer.name)?;
+    if replicator.writes_to_bucket() {
+        return Ok(replicator.upload_pack_to_bucket(body).await?);
+    }
     let receive = replicator.receive_pack(body);
     let receive = replicator.0.disk_probe.run_unless_stalled(receive);
     let blobs = receive.await.flatten().map_err(RequestError::Storage)?;
@@ -153,10 +173,19 @@ pub(super) async fn download_pack(
         replicator.get_cluster_view(),
         replicator.find_missing(blobs.clone()).await,
     );
-    let mut counts = replicator.count_copies(&view, &absent);
+    let unstored =
+        (replicator.select_unstored(replicator.get_applied_state(), absent.clone())).await?;
+    let mut counts = replicator.count_copies(&view, &unstored);
     while let Some(count) = counts.next().await {
         if let Some(blob) = count.blobs.iter().find(|blob| !count.has_holder(blob)) {
-            let cause = format!("no reachable origin holds blob {}", blob.hash);
+            let cause = match replicator
+                .get_applied_state()
+                .get_bucket()
+                .is_damaged(*blob)
+            {
+                true => format!("blob {} is missing or wrong in the bucket", blob.hash),
+                false => format!("no reachable origin holds blob {}", blob.hash),
+            };
             return Err(RequestError::Unavailable(cause).into());
         }
     }

@@ -309,14 +309,17 @@ impl Exchange {
         peer: &Endpoint,
         segment: Segment,
     ) -> anyhow::Result<()> {
-        let (encoded, exchange) = (self.request_segment(peer, segment).await?, self.clone());
+        let encoded = (self.request_content(peer, SEGMENT_ROUTE, &segment, segment)).await?;
+        let exchange = self.clone();
         Ok(spawn_blocking(move || exchange.write_segment(segment, &encoded)).await??)
     }
 
-    /// Returns the segment's stream, which is not yet verified.
-    pub async fn request_segment(
+    /// Returns the reply to `request`: an unverified stream of at most `segment`.
+    pub async fn request_content(
         &self,
         peer: &Endpoint,
+        route: rpc::Route,
+        request: &impl serde::Serialize,
         segment: Segment,
     ) -> anyhow::Result<Bytes> {
         let request_count = *(self.request_counts.lock().entry(peer.name.clone()))
@@ -324,7 +327,7 @@ impl Exchange {
             .or_default();
         let client = &self.segment_clients[request_count % CONNECTIONS_PER_PEER];
         let transfer = async {
-            let body = pack::request_body(client, peer, SEGMENT_ROUTE, &segment).await?;
+            let body = pack::request_body(client, peer, route, request).await?;
             let mut chunks = body.into_data_stream();
             let mut encoded =
                 Vec::with_capacity(get_encoded_size(segment.blob, segment.range()) as usize);

@@ -22,6 +22,7 @@ impl ConfigFile for OriginConfig {
         let mut paths = get_credential_paths_mut(&mut self.credentials);
         paths.push(&mut self.data_directory);
         paths.extend(&mut self.ca_private_key);
+        paths.extend(self.store.iter_paths_mut());
         paths.extend(&mut self.access_log.path);
         paths.extend(&mut self.access_log.outcome_path);
         for files in &mut self.tls.certificates {
@@ -37,6 +38,7 @@ impl ConfigFile for OriginConfig {
         }
         .validate()?;
         splitkey_http::Site::new(&self.http)?;
+        self.store.validate()?;
         let Self {
             admission,
             http,
@@ -63,6 +65,11 @@ impl ConfigFile for OriginConfig {
         )?;
         validate_memory_size("tagging.memory_cache_size", self.tagging.memory_cache_size)?;
         validate_durations(&[
+            (
+                "store.deletion_delay",
+                self.store.deletion_delay,
+                DURATION_RANGE,
+            ),
             ("drain_timeout", self.drain_timeout, DURATION_RANGE),
             ("input_interval", self.input_interval, DELAY_RANGE),
             (
@@ -125,6 +132,7 @@ impl Daemon for OriginNode {
             (read_pem(path).and_then(|key| Authority::from_pem(&certificates, &key)))
                 .context("key `ca_private_key`")?;
         }
+        config.store.open_bucket()?;
         let logs = &config.access_log;
         for (key, path) in [("path", &logs.path), ("outcome_path", &logs.outcome_path)] {
             (path.as_deref().map(preflight::check_log_file).transpose())

@@ -26,12 +26,15 @@ impl BlobStore {
     }
 
     /// Reads the first block of one blob file or pack, if any exists, with `O_DIRECT`.
-    fn read_uncached_block(&self) -> io::Result<()> {
+    pub fn read_uncached_block(&self) -> io::Result<()> {
         #[repr(align(4096))]
         struct AlignedBlock([u8; 4096]);
 
         let shards = (0..=u8::MAX).map(|prefix| self.get_shard_directory(prefix));
-        for directory in shards.chain([self.0.directory.join(PACK_DIRECTORY)]) {
+        for directory in [self.0.directory.join(PACK_DIRECTORY)]
+            .into_iter()
+            .chain(shards)
+        {
             let entry = match fs::read_dir(directory) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
                 entries => entries?.next(),

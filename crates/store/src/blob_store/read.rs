@@ -7,7 +7,7 @@ use futures::Stream;
 
 use super::BlobStore;
 use crate::{
-    BlobRef, GROUP_SIZE, Proof, Segment, align_to_groups, blob_file::BlobFile,
+    BlobRef, GROUP_SIZE, Proof, SEGMENT_SIZE, Segment, align_to_groups, blob_file::BlobFile,
     corruption::is_damage, encoder::Encoder, io_mode::IoMode, layout::format_relative_path,
     stream::list_parts,
 };
@@ -97,14 +97,21 @@ impl BlobStore {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
         }
-        self.read_file(blob, mode, |file| {
-            if range == (0..blob.size) {
-                return file.read_all(buffer, mode);
-            }
-            list_parts(blob, range.clone()).try_for_each(|part| {
-                let target =
-                    &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize];
-                let segment = Segment::from_offset(blob, part.start);
+        // The only empty blob has no segment that a bucket or a cache could hold.
+        if range.is_empty() && self.is_cache() {
+            return Ok(());
+        }
+        if range == (0..blob.size) && (blob.size <= SEGMENT_SIZE || !self.is_cache()) {
+            let segment = Segment::from_offset(blob, 0);
+            return self.read_segment_file(segment, mode, |file| file.read_all(buffer, mode));
+        }
+        if range.is_empty() {
+            return self.read_file(blob, mode, |_| Ok(()));
+        }
+        list_parts(blob, range).try_for_each(|part| {
+            let target = &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize];
+            let segment = Segment::from_offset(blob, part.start);
+            self.read_segment_file(segment, mode, |file| {
                 let (_, proof) = match &mut proof_cache.0 {
                     Some(entry) if entry.0 == segment => entry,
                     entry => entry.insert((segment, file.read_proof(&segment.range(), mode)?)),
@@ -114,13 +121,30 @@ impl BlobStore {
         })
     }
 
+    /// Like [`Self::read_file`], but prefers the cache's copy of `segment`, the only part that `read` may use.
+    pub(crate) fn read_segment_file<T>(
+        &self,
+        segment: Segment,
+        mode: IoMode,
+        mut read: impl FnMut(&BlobFile) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        if let Some(reader) = self.get_remote_reader().filter(|_| self.is_cache())
+            && let Some(cache) = reader.get_disk_cache()
+            && let Some(value) = cache.read_segment(segment, mode, &mut read)
+        {
+            reader.continue_read_ahead(segment);
+            return Ok(value);
+        }
+        self.read_file(segment.blob, mode, read)
+    }
+
     /// Reads and verifies all of `blob`, including its stored tree nodes. After a success, `blob` no
     /// longer counts as corrupt.
     pub fn verify_blob(&self, blob: BlobRef) -> Result<(), ReadError> {
         self.0.open_files.remove(&blob);
         self.read_file(blob, IoMode::Blocking, |_| Ok(()))?;
-        self.encode_range(blob, 0..blob.size)
-            .try_for_each(|chunk| chunk.map(drop))?;
+        let mut encoder = Encoder::new(self.clone(), blob, 0..blob.size).bypass_cache();
+        while encoder.encode_next(IoMode::Blocking)?.is_some() {}
         if let Ok(guard) = self.0.ownership.begin_change() {
             self.0.corrupt.remove(blob, &guard);
         }
@@ -217,8 +241,10 @@ impl BlobStore {
                 .corrupt
                 .insert(blob, self.0.ownership.begin_change().ok());
         }
-        if let Err(ReadError::Corrupt(_) | ReadError::Missing(_)) = result {
-            self.report_damage(blob);
+        match result {
+            Err(ReadError::Missing(_)) if self.is_cache() => {}
+            Err(ReadError::Corrupt(_) | ReadError::Missing(_)) => self.report_damage(blob),
+            _ => {}
         }
         result
     }

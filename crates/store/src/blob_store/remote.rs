@@ -1,12 +1,14 @@
 //! Reads that continue at the store's [`RemoteSource`] where the local copy is missing or corrupt.
 
+use std::ops::Range;
+
 use super::BlobStore;
-use crate::{BlobRef, ReadError, RemoteReader, RemoteSource, Segment};
+use crate::{BlobRef, ReadError, RemoteReader, RemoteSource, Segment, SegmentCache, SourceRole};
 
 impl BlobStore {
     /// Must be called once, on the tokio runtime on which `source` is to run.
-    pub fn attach_remote_source(&self, source: impl RemoteSource) {
-        let reader = RemoteReader::new(source, self.0.loss_sender.clone());
+    pub fn attach_remote_source(&self, source: impl RemoteSource, cache: Option<SegmentCache>) {
+        let reader = RemoteReader::new(source, cache, self.0.loss_sender.clone());
         assert!(
             self.0.remote.set(reader).is_ok(),
             "the store already has a remote source"
@@ -16,6 +18,26 @@ impl BlobStore {
     /// Does not block.
     pub fn get_remote_reader(&self) -> Option<&RemoteReader> {
         self.0.remote.get()
+    }
+
+    /// Does not block.
+    pub fn get_source_role(&self) -> SourceRole {
+        (self.get_remote_reader()).map_or(SourceRole::Fallback, RemoteReader::get_source_role)
+    }
+
+    /// Tells whether a bucket has the content, so that its absence here is no damage. Does not block.
+    pub fn is_cache(&self) -> bool {
+        self.get_source_role() != SourceRole::Fallback
+    }
+
+    pub(crate) fn get_segment_cache(&self) -> Option<&SegmentCache> {
+        self.get_remote_reader()?.get_disk_cache()
+    }
+
+    /// Tells whether the disk cache has all of `range`. Does not block.
+    pub fn is_range_cached(&self, blob: BlobRef, range: Range<u64>) -> bool {
+        (self.get_segment_cache().filter(|_| self.is_cache()))
+            .is_some_and(|cache| cache.iter_uncached(blob, range).next().is_none())
     }
 
     /// Returns the reader with which to repeat a local read that gave `result`, if any. Does not block.

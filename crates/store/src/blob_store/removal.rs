@@ -14,6 +14,7 @@ impl BlobStore {
         if self.is_pinned(blob) || self.0.ownership.has_earlier_reader(&guard)? {
             return Ok(false);
         }
+        (self.get_segment_cache()).map_or(Ok(()), |cache| cache.remove_blob(blob))?;
         ignore_not_found(fs::remove_file(self.get_path(blob)))?;
         self.0.open_files.remove(&blob);
         self.0.packs.remove_blob(blob);

@@ -1,25 +1,33 @@
 //! Reads the content that the local disk lacks or has corrupted (journal/remote-reads.md). Every such
 //! read passes through a [`RemoteReader`], whatever needs it and wherever the content is.
 
+mod read_ahead;
 mod single_flight;
+mod source;
 
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use futures::future::BoxFuture;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, broadcast},
 };
 
-use self::single_flight::SingleFlight;
-use crate::{BlobRef, SEGMENT_SIZE, Segment, VerifiedSegment};
+pub use self::source::{RemoteSource, SourceRole};
+use self::{read_ahead::ReadAheadMarks, single_flight::SingleFlight};
+use crate::{
+    BlobRef, CacheClass, SEGMENT_SIZE, Segment, SegmentCache, VerifiedSegment,
+    blob_store::READ_SIZE, verified_segment::contains_range,
+};
 
-/// Each fetch holds one copy of its segment for each request that its source has open.
+/// Whole segments that are fetched at once; shorter fetches count by their size, in chunks. Each holds
+/// one copy of its content for each request that its source has open.
 pub const MAX_FETCH_COUNT: usize = 32;
+const MAX_FETCHED_CHUNK_COUNT: usize = MAX_FETCH_COUNT * (SEGMENT_SIZE / READ_SIZE) as usize;
 const MAX_QUERY_COUNT: usize = 64;
 /// A response's tags and its edge's fill read each segment at about the same time.
 const CACHE_SIZE: u64 = 128 << 20;
@@ -29,21 +37,33 @@ const MAX_ANSWER_COUNT: usize = 4096;
 /// A request for an absent blob asks again every few milliseconds until its timeout.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(100);
 
-/// A place that has copies of blobs. Its methods must end within a timeout of their own.
-pub trait RemoteSource: Send + Sync + 'static {
-    /// Returns `None` if the source lacks `segment` or does not send it in time.
-    fn fetch_segment(&self, segment: Segment) -> BoxFuture<'_, Option<VerifiedSegment>>;
+/// A range within one segment.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct FetchUnit {
+    segment: Segment,
+    range: Range<u64>,
+}
 
-    /// Returns false if the source lacks `blob` or does not answer in time.
-    fn contains(&self, blob: BlobRef) -> BoxFuture<'_, bool>;
+impl FetchUnit {
+    fn from_segment(segment: Segment) -> Self {
+        let range = segment.range();
+        Self { segment, range }
+    }
+
+    fn get_chunk_count(&self) -> u32 {
+        (self.range.end - self.range.start)
+            .div_ceil(READ_SIZE)
+            .max(1) as u32
+    }
 }
 
 #[derive(Clone)]
-struct SegmentWeighter;
+struct ContentWeighter;
 
-impl Weighter<Segment, Arc<VerifiedSegment>> for SegmentWeighter {
-    fn weight(&self, segment: &Segment, _: &Arc<VerifiedSegment>) -> u64 {
-        segment.size() + ENTRY_OVERHEAD
+impl Weighter<FetchUnit, Arc<VerifiedSegment>> for ContentWeighter {
+    fn weight(&self, _: &FetchUnit, content: &Arc<VerifiedSegment>) -> u64 {
+        let range = content.get_range();
+        range.end - range.start + ENTRY_OVERHEAD
     }
 }
 
@@ -60,18 +80,28 @@ pub struct RemoteReader(Arc<ReaderState>);
 struct ReaderState {
     source: Box<dyn RemoteSource>,
     runtime: Handle,
-    segments: Cache<Segment, Arc<VerifiedSegment>, SegmentWeighter>,
-    fetches: SingleFlight<Segment, Option<Arc<VerifiedSegment>>>,
-    fetch_permits: Semaphore,
-    answers: Cache<BlobRef, Answer>,
-    queries: SingleFlight<BlobRef, bool>,
+    contents: Cache<FetchUnit, Arc<VerifiedSegment>, ContentWeighter>,
+    disk_cache: Option<SegmentCache>,
+    /// One for each chunk that waits for `disk_cache`. Further ones are not written.
+    write_permits: Arc<Semaphore>,
+    marks: ReadAheadMarks,
+    fetches: SingleFlight<FetchUnit, Option<Arc<VerifiedSegment>>>,
+    /// For owned segments, and for the others. A fetch of those waits for one of their owner's, so with
+    /// shared permits two origins could wait for each other.
+    fetch_permits: [Semaphore; 2],
+    answers: Cache<(BlobRef, Range<u64>), Answer>,
+    queries: SingleFlight<(BlobRef, Range<u64>), bool>,
     query_permits: Semaphore,
     loss_sender: broadcast::Sender<BlobRef>,
 }
 
 impl RemoteReader {
     /// Must be called on the tokio runtime on which `source` is to run.
-    pub(crate) fn new(source: impl RemoteSource, loss_sender: broadcast::Sender<BlobRef>) -> Self {
+    pub(crate) fn new(
+        source: impl RemoteSource,
+        disk_cache: Option<SegmentCache>,
+        loss_sender: broadcast::Sender<BlobRef>,
+    ) -> Self {
         let runtime = Handle::current();
         // Most segments are read twice in quick succession, so new ones must not be evicted first.
         let options = OptionsBuilder::new()
@@ -83,14 +113,17 @@ impl RemoteReader {
             .expect("the options are valid");
         Self(Arc::new(ReaderState {
             source: Box::new(source),
-            segments: Cache::with_options(
+            contents: Cache::with_options(
                 options,
-                SegmentWeighter,
+                ContentWeighter,
                 Default::default(),
                 Default::default(),
             ),
+            disk_cache,
+            write_permits: Arc::new(Semaphore::new(2 * MAX_FETCHED_CHUNK_COUNT)),
+            marks: ReadAheadMarks::new(),
             fetches: SingleFlight::new(runtime.clone()),
-            fetch_permits: Semaphore::new(MAX_FETCH_COUNT),
+            fetch_permits: [(); 2].map(|()| Semaphore::new(MAX_FETCHED_CHUNK_COUNT)),
             answers: Cache::new(MAX_ANSWER_COUNT),
             queries: SingleFlight::new(runtime.clone()),
             query_permits: Semaphore::new(MAX_QUERY_COUNT),
@@ -99,9 +132,40 @@ impl RemoteReader {
         }))
     }
 
-    /// Tells whether the source has `blob`.
-    pub async fn contains(&self, blob: BlobRef) -> bool {
-        let answer = self.0.answers.get(&blob);
+    pub fn get_source_role(&self) -> SourceRole {
+        self.0.source.get_role()
+    }
+
+    pub fn get_disk_cache(&self) -> Option<&SegmentCache> {
+        self.0.disk_cache.as_ref()
+    }
+
+    /// Tells whether memory or the disk cache has `segment`.
+    pub fn is_cached(&self, segment: Segment) -> bool {
+        self.get_disk_cache()
+            .is_some_and(|cache| cache.contains(segment))
+            || (self.0.contents).contains_key(&FetchUnit::from_segment(segment))
+    }
+
+    /// Tells whether a response with `range` of `blob` may start. From a bucket it fetches the first
+    /// segment, so that a missing or wrong object fails before the response's head is sent.
+    pub async fn prepare_read(&self, blob: BlobRef, range: Range<u64>) -> bool {
+        match self.get_source_role() {
+            SourceRole::Fallback => return self.query_source(blob, 0..blob.size).await,
+            SourceRole::FailingPrimary if !self.query_source(blob, range.clone()).await => {
+                return false;
+            }
+            SourceRole::Primary | SourceRole::FailingPrimary => {}
+        }
+        match Segment::list_overlapping(blob, range).next() {
+            Some(first) if !self.is_cached(first) => self.read_segment(first).await.is_some(),
+            _ => true,
+        }
+    }
+
+    async fn query_source(&self, blob: BlobRef, range: Range<u64>) -> bool {
+        let key = (blob, range.clone());
+        let answer = self.0.answers.get(&key);
         if let Some(answer) = answer.filter(|answer| Instant::now() < answer.expires_at) {
             return answer.is_present;
         }
@@ -109,77 +173,149 @@ impl RemoteReader {
         let query = async move {
             let _permit = state.query_permits.acquire().await;
             let answer = Answer {
-                is_present: state.source.contains(blob).await,
+                is_present: state.source.contains(blob, range.clone()).await,
                 expires_at: Instant::now() + ANSWER_LIFETIME,
             };
-            state.answers.insert(blob, answer);
+            state.answers.insert((blob, range), answer);
             answer.is_present
         };
-        self.0.queries.join(blob, query).await
+        self.0.queries.join(key, query).await
     }
 
+    /// Returns `segment` if it is in memory.
     pub fn get_cached_segment(&self, segment: Segment) -> Option<Arc<VerifiedSegment>> {
-        self.0.segments.get(&segment)
+        let content = self.0.contents.get(&FetchUnit::from_segment(segment))?;
+        self.continue_read_ahead(segment);
+        Some(content)
     }
 
     /// Returns `None`, and reports the loss of the blob, if the source does not send `segment`.
     pub async fn read_segment(&self, segment: Segment) -> Option<Arc<VerifiedSegment>> {
-        let get_neighbor = |offset| {
-            let index = segment.index.checked_add_signed(offset)?;
-            Some(Segment { index, ..segment }).filter(|neighbor| neighbor.size() > 0)
-        };
-        let is_sequential =
-            get_neighbor(-1).is_some_and(|previous| self.0.segments.contains_key(&previous));
-        let fetch = self.start_fetch(segment);
-        if let Some(next) = get_neighbor(1).filter(|_| is_sequential) {
-            self.read_ahead(next);
-        }
+        let fetch = self.fetch_segment(segment);
+        self.0.marks.record_miss(segment);
+        self.continue_read_ahead(segment);
         fetch.await
     }
 
-    /// Passes the result of [`Self::read_segment`] to `use_segment`, on a thread that may block.
+    /// Like [`Self::read_segment`], but the result may have only the chunk that holds `range`, which must
+    /// lie within one segment. Another origin's copy is cheap to ask again, so only a read of a second
+    /// chunk takes the whole segment from it. A bucket charges by the request.
+    pub async fn read_range(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+    ) -> Option<Arc<VerifiedSegment>> {
+        let segment = Segment::from_offset(blob, range.start);
+        let start = range.start - range.start % READ_SIZE;
+        let chunk = FetchUnit {
+            segment,
+            range: start..blob.size.min(start + READ_SIZE),
+        };
+        let is_excerpt = contains_range(&chunk.range, &range)
+            && chunk.range != segment.range()
+            && self.get_source_role() == SourceRole::Fallback
+            && !self.is_cached(segment)
+            && self.0.marks.record_excerpt(segment, start);
+        match is_excerpt {
+            true => self.start_fetch(chunk).await,
+            false => self.read_segment(segment).await,
+        }
+    }
+
+    /// Like [`Self::spawn_range_read`], for all of `segment`.
     pub fn spawn_read(
         &self,
         segment: Segment,
-        use_segment: impl FnOnce(Option<Arc<VerifiedSegment>>) + Send + 'static,
+        use_content: impl FnOnce(Option<Arc<VerifiedSegment>>) + Send + 'static,
+    ) {
+        self.spawn_range_read(segment.blob, segment.range(), use_content);
+    }
+
+    /// Passes the result of [`Self::read_range`] to `use_content`, on a thread that may block.
+    pub fn spawn_range_read(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+        use_content: impl FnOnce(Option<Arc<VerifiedSegment>>) + Send + 'static,
     ) {
         let reader = self.clone();
         self.0.runtime.spawn(async move {
-            let result = reader.read_segment(segment).await;
-            tokio::task::spawn_blocking(|| use_segment(result));
+            let result = reader.read_range(blob, range).await;
+            tokio::task::spawn_blocking(|| use_content(result));
         });
+    }
+
+    /// Must follow each read of `segment` from a cache, or a sequential reader would catch up.
+    pub(crate) fn continue_read_ahead(&self, segment: Segment) {
+        let max_length = || self.get_source_role().get_max_read_ahead_length();
+        for next in self.0.marks.advance_stream(segment, max_length) {
+            self.read_ahead(next);
+        }
     }
 
     /// Starts fetching `segment` into the cache, unless half of the fetches are in use.
     pub fn read_ahead(&self, segment: Segment) {
-        if self.0.fetch_permits.available_permits() > MAX_FETCH_COUNT / 2
-            && !self.0.segments.contains_key(&segment)
+        if !self.is_cached(segment)
+            && self.0.get_fetch_permits(segment).available_permits() > MAX_FETCHED_CHUNK_COUNT / 2
         {
-            self.0.runtime.spawn(self.start_fetch(segment));
+            self.0.runtime.spawn(self.fetch_segment(segment));
         }
+    }
+
+    /// Like [`Self::read_segment`], without read-ahead.
+    pub fn fetch_segment(
+        &self,
+        segment: Segment,
+    ) -> impl Future<Output = Option<Arc<VerifiedSegment>>> + use<> {
+        self.start_fetch(FetchUnit::from_segment(segment))
     }
 
     fn start_fetch(
         &self,
-        segment: Segment,
+        unit: FetchUnit,
     ) -> impl Future<Output = Option<Arc<VerifiedSegment>>> + use<> {
-        let state = self.0.clone();
+        let (state, key, segment) = (self.0.clone(), unit.clone(), unit.segment);
         let fetch = async move {
             // Checked within the flight, because an earlier one may have just ended.
-            if let Some(cached) = state.segments.get(&segment) {
+            if let Some(cached) = state.contents.get(&unit) {
                 return Some(cached);
             }
-            let _permit = state.fetch_permits.acquire().await;
-            let result = state.source.fetch_segment(segment).await.map(Arc::new);
-            match &result {
-                Some(fetched) => state.segments.insert(segment, fetched.clone()),
-                None => {
-                    state.answers.remove(&segment.blob);
-                    let _ = state.loss_sender.send(segment.blob);
-                }
-            }
-            result
+            let permits = state.get_fetch_permits(segment);
+            let _permit = permits.acquire_many(unit.get_chunk_count()).await;
+            let result = state.source.fetch_range(segment, unit.range.clone()).await;
+            let Some(content) = result.map(Arc::new) else {
+                state.answers.remove(&(segment.blob, 0..segment.blob.size));
+                let _ = state.loss_sender.send(segment.blob);
+                return None;
+            };
+            state.start_cache_write(&content);
+            state.contents.insert(unit, content.clone());
+            Some(content)
         };
-        self.0.fetches.join(segment, fetch)
+        self.0.fetches.join(key, fetch)
+    }
+}
+
+impl ReaderState {
+    fn get_fetch_permits(&self, segment: Segment) -> &Semaphore {
+        let is_owned = self.source.get_cache_class(segment) == Some(CacheClass::Owned);
+        &self.fetch_permits[usize::from(!is_owned)]
+    }
+
+    fn start_cache_write(self: &Arc<Self>, content: &Arc<VerifiedSegment>) {
+        let (state, content, segment) = (self.clone(), content.clone(), content.get_segment());
+        let chunk_count = FetchUnit::from_segment(segment).get_chunk_count();
+        if content.get_range() == segment.range()
+            && let Some(class) = self.source.get_cache_class(segment)
+            && let Ok(permit) = (self.write_permits.clone()).try_acquire_many_owned(chunk_count)
+        {
+            self.runtime.spawn_blocking(move || {
+                let (cache, _permit) = (state.disk_cache.as_ref()?, permit);
+                cache.write_segment(&content, class);
+                // A takedown that has purged the cache during the write shows only now.
+                let is_refused = state.source.get_cache_class(segment).is_none();
+                is_refused.then(|| cache.remove_segment(segment))
+            });
+        }
     }
 }

@@ -29,7 +29,7 @@ impl<K: Hash + Eq, V: 'static> Drop for FlightGuard<K, V> {
     }
 }
 
-impl<K: Hash + Eq + Copy + Send + 'static, V: Clone + Send + Sync + 'static> SingleFlight<K, V> {
+impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> SingleFlight<K, V> {
     pub fn new(runtime: Handle) -> Self {
         Self {
             flights: Arc::default(),
@@ -50,7 +50,7 @@ impl<K: Hash + Eq + Copy + Send + 'static, V: Clone + Send + Sync + 'static> Sin
         }
         let guard = FlightGuard {
             flights: self.flights.clone(),
-            key,
+            key: key.clone(),
         };
         let (task, result) = async move {
             let _guard = guard;

@@ -5,6 +5,7 @@
 //! the upgrade gate then cover it. A field has its default value in a migrated catalog.
 
 mod authorization;
+pub mod bucket;
 pub mod clients;
 mod cluster_identity;
 pub mod confirmations;
@@ -58,6 +59,7 @@ pub(super) struct Records {
     pub durability_epoch: u64,
     pub lifted_blobs: Arc<BTreeSet<BlobRef>>,
     pub repeated_uploads: Arc<BTreeSet<BlobRef>>,
+    pub bucket: bucket::BucketState,
 
     // Commits.
     pub lineage: lineage::Lineage,
@@ -102,6 +104,7 @@ pub enum ExtensionCommand {
     SetClientRules(Arc<str>),
     ChangeBlocks(splitkey_network::BlockChange),
     Roster(edge_roster::RosterCommand),
+    Bucket(bucket::BucketCommand),
 }
 
 impl ExtensionCommand {
@@ -112,6 +115,7 @@ impl ExtensionCommand {
             Self::AssignPlacement(..)
             | Self::PinPlacement(..)
             | Self::Roster(_)
+            | Self::Bucket(_)
             | Self::SetClusterIdentity(_)
             | Self::RecordStoredBlobs { .. }
             | Self::RecordRepeatedUploads(_) => false,
@@ -149,6 +153,7 @@ impl CatalogState {
             ExtensionCommand::SetClusterIdentity(identity) => self.set_cluster_identity(identity),
             ExtensionCommand::SetClientRules(text) => self.set_client_rules(text),
             ExtensionCommand::ChangeBlocks(change) => self.change_blocks(change),
+            ExtensionCommand::Bucket(command) => self.apply_bucket_command(command),
             ExtensionCommand::Roster(command) => self.apply_roster_command(command),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),

@@ -189,6 +189,9 @@ pub fn write_configurations(
         if let Some(region) = &origin.region {
             config["region"] = json!(region);
         }
+        if let Some(url) = &arguments.store {
+            config["store"] = json!({ "url": url, "cache_size": "1GiB" });
+        }
         write_config::<OriginConfig>(&origin.config, config, &arguments.origin_set)
             .context("cannot configure the origins")?;
     }

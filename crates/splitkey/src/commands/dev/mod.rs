@@ -52,6 +52,9 @@ pub struct Arguments {
     /// First loopback port; each origin takes 2 free ports and each edge 3
     #[arg(long, value_name = "P", default_value = "8443")]
     base_port: NonZeroU16,
+    /// Keeps the content in this bucket, s3://BUCKET/PREFIX; AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY say how to reach it
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
     /// Sets a dotted configuration key on every origin, such as workers=8; repeatable
     #[arg(long, value_name = "KEY=VALUE")]
     origin_set: Vec<Setting>,

@@ -1,0 +1,158 @@
+//! Requests that show and change where the site keeps its content.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+pub use splitkey_catalog::state::StorePhase;
+use splitkey_link::{
+    Endpoint, Role,
+    rpc::{self, Limits, Route, Rpc},
+};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One origin's view of the bucket. Its catalog may be stale.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BucketReport {
+    pub phase: StorePhase,
+    /// Counts the changes of `phase`.
+    pub phase_version: u64,
+    pub is_leader: bool,
+    /// `store.url`.
+    pub url: Option<String>,
+    /// Why this origin cannot use the bucket.
+    pub error: Option<String>,
+    pub object_count: u64,
+    pub stored_bytes: u64,
+    /// Blobs whose object is missing or wrong.
+    pub damaged_blob_count: u64,
+    pub is_collection_suspended: bool,
+    /// Why the last round of collection has failed. Only the leader reports it.
+    pub collection_error: Option<String>,
+    /// Only the leader reports it.
+    pub move_progress: Option<MoveProgress>,
+    pub cache_used_bytes: u64,
+    pub cache_size_bytes: u64,
+    pub failed_cache_disk_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MoveProgress {
+    pub remaining_blob_count: u64,
+    pub remaining_bytes: u64,
+    /// Why the last pass has not finished the move.
+    pub obstacle: Option<String>,
+}
+
+impl BucketReport {
+    /// Describes what is wrong with the site's use of the bucket.
+    pub fn list_site_problems(&self) -> Vec<String> {
+        let damage = (self.damaged_blob_count > 0).then(|| {
+            format!(
+                "the objects of {} files are missing or wrong in the bucket",
+                self.damaged_blob_count
+            )
+        });
+        let suspension = self.is_collection_suspended.then(|| {
+            "nothing is deleted from the bucket, not even after a takedown, until `splitkey store resume-collection`".into()
+        });
+        let failure = (self.collection_error.as_ref())
+            .map(|cause| format!("cannot delete from the bucket: {cause}"));
+        [damage, suspension, failure]
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    /// Describes what is wrong at this origin alone.
+    pub fn list_origin_problems(&self) -> Vec<String> {
+        let disks = (self.failed_cache_disk_count > 0).then(|| {
+            format!(
+                "{} cache disks cannot be written",
+                self.failed_cache_disk_count
+            )
+        });
+        self.error.iter().cloned().chain(disks).collect()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct StoreStatus {
+    /// By name. An origin that does not answer has no report.
+    pub origins: BTreeMap<String, Option<BucketReport>>,
+}
+
+impl StoreStatus {
+    pub async fn collect(client: &rpc::Client, origins: &[Endpoint]) -> Self {
+        let replies = join_all(origins.iter().map(|origin| async move {
+            let reply =
+                tokio::time::timeout(REPORT_TIMEOUT, client.invoke(GetBucketReport, origin, &()));
+            (origin.name.clone(), reply.await.ok().and_then(Result::ok))
+        }));
+        Self {
+            origins: replies.await.into_iter().collect(),
+        }
+    }
+
+    /// Returns the newest report, which is the leader's if that answers.
+    pub fn get_site_report(&self) -> Option<&BucketReport> {
+        (self.origins.values().flatten())
+            .max_by_key(|report| (report.phase_version, report.is_leader))
+    }
+}
+
+/// Release 0.4.0 lacks these requests.
+pub struct GetBucketReport;
+
+impl Rpc for GetBucketReport {
+    const ROUTE: Route = Route {
+        path: "/admin/store/report",
+        roles: &[Role::Origin, Role::Admin],
+        limits: Limits::TRUSTED,
+    };
+    type Request = ();
+    type Reply = BucketReport;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreKind {
+    Local,
+    Bucket,
+}
+
+impl StoreKind {
+    /// Returns the phase during a move to this store, and the phase after it.
+    pub fn get_phases(self) -> [StorePhase; 2] {
+        match self {
+            Self::Local => [StorePhase::MovingToLocal, StorePhase::Local],
+            Self::Bucket => [StorePhase::MovingToBucket, StorePhase::Bucket],
+        }
+    }
+}
+
+/// Starts a move, unless it is in progress or complete. The leader carries it out. Returns a
+/// [`BucketReport::phase_version`] at which it had started.
+pub struct StartMove;
+
+impl Rpc for StartMove {
+    const ROUTE: Route = Route {
+        path: "/admin/store/move",
+        roles: &[Role::Admin],
+        limits: Limits::TRUSTED,
+    };
+    type Request = StoreKind;
+    type Reply = u64;
+}
+
+/// Lets the cluster delete objects again, after a restore or a recovery that accepted a loss.
+pub struct ResumeCollection;
+
+impl Rpc for ResumeCollection {
+    const ROUTE: Route = Route {
+        path: "/admin/store/resume-collection",
+        ..StartMove::ROUTE
+    };
+    type Request = ();
+    type Reply = ();
+}

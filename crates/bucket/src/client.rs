@@ -1,0 +1,320 @@
+//! Requests to the bucket. Keys are `PREFIX/CLUSTER_ID-CLUSTER_EPOCH/EPOCH/NONCE.PART`.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant},
+};
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt};
+use object_store::{
+    GetOptions, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3, path::Path,
+};
+use splitkey_catalog::state::{BlobLocation, Namespace, ObjectId, ObjectName, StoredObject};
+use splitkey_store::{Segment, VerifiedSegment};
+use tokio::{runtime::Runtime, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    BucketAccess, BucketUrl,
+    health::Health,
+    layout::{MAX_PART_SIZE, PartBuilder, list_part_sizes, locate_segment},
+    metrics::{BYTES, REQUESTS},
+};
+
+const MAX_THREAD_COUNT: usize = 8;
+const HEAD_CONCURRENCY: usize = 8;
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// Less than the time after which a bucket counts as failing, so that a slow one stays so.
+const MARKER_TIMEOUT: Duration = Duration::from_millis(1500);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(50);
+const LIST_TIMEOUT: Duration = Duration::from_mins(30);
+
+/// TLS, signatures and verification take whole cores, which the control threads must not wait for.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_THREAD_COUNT))
+        .thread_name("bucket")
+        .enable_all()
+        .build()
+        .expect("the bucket's threads start")
+});
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum BucketError {
+    /// The bucket has answered that the object is absent, or has sent other bytes than were written.
+    #[error("{0}")]
+    Damaged(String),
+    /// Says nothing about the object.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<object_store::Error> for BucketError {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { .. } => Self::Damaged(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+type Result<T> = std::result::Result<T, BucketError>;
+
+/// The size of each part in one epoch of one namespace, by its nonce and index.
+pub type Listing = BTreeMap<(u64, u64), u64>;
+
+#[derive(Clone)]
+pub struct Bucket(Arc<BucketState>);
+
+struct BucketState {
+    url: BucketUrl,
+    client: AmazonS3,
+    health: Health,
+}
+
+impl Bucket {
+    /// Sends no request.
+    pub fn new(url: BucketUrl, access: &BucketAccess) -> anyhow::Result<Self> {
+        Ok(Self(Arc::new(BucketState {
+            client: access.create_client(&url)?,
+            url,
+            health: Health::default(),
+        })))
+    }
+
+    pub fn get_url(&self) -> &BucketUrl {
+        &self.0.url
+    }
+
+    /// Tells whether no read has been answered for a few seconds.
+    pub fn is_failing(&self) -> bool {
+        self.0.health.is_failing(Instant::now())
+    }
+
+    /// Tells whether [`Self::read_marker`] must be called to keep [`Self::is_failing`] accurate.
+    pub fn needs_probe(&self) -> bool {
+        self.0.health.needs_probe(Instant::now())
+    }
+
+    /// Tells whether a slow read may be sent a second time.
+    pub fn try_acquire_hedge(&self) -> bool {
+        self.0.health.try_acquire_hedge()
+    }
+
+    fn get_epoch_path(&self, namespace: Namespace, epoch: u32) -> Path {
+        let namespace = format!("{}-{}", namespace.cluster_id, namespace.cluster_epoch);
+        (self.0.url.prefix.clone().join(namespace)).join(format!("{epoch:08x}"))
+    }
+
+    fn get_part_path(&self, object: ObjectName, part_index: u64) -> Path {
+        let name = format!("{:016x}.{part_index}", object.id.nonce);
+        (self.get_epoch_path(object.namespace, object.id.epoch)).join(name)
+    }
+
+    fn get_marker_path(&self, marker: u64) -> Path {
+        (self.0.url.prefix.clone()).join(format!("site-{marker:016x}"))
+    }
+
+    /// Dropping the result cancels the operation.
+    async fn run_operation<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        name: &'static str,
+        time_limit: Duration,
+        create_operation: impl FnOnce(Self) -> F,
+    ) -> Result<T> {
+        let operation = create_operation(self.clone());
+        let task = RUNTIME.spawn(async move { timeout(time_limit, operation).await });
+        let result = match AbortOnDropHandle::new(task).await {
+            Ok(Ok(result)) => result,
+            Ok(Err(_)) => Err(BucketError::Unavailable(format!(
+                "{} has not answered a `{name}` request within {time_limit:?}",
+                self.0.url
+            ))),
+            Err(error) => Err(BucketError::Unavailable(error.to_string())),
+        };
+        let label = match &result {
+            Ok(_) => "ok",
+            Err(BucketError::Damaged(_)) => "damaged",
+            Err(BucketError::Unavailable(_)) => "failed",
+        };
+        REQUESTS.with_label_values(&[name, label]).inc();
+        result
+    }
+
+    /// Returns `range` of the key `path`, or all of it. More than a part is never buffered.
+    async fn read_bytes(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
+        self.0.health.record_request(Instant::now());
+        let options = GetOptions::new().with_range(range.clone());
+        let response = match self.0.client.get_opts(path, options).await {
+            Ok(response) => response,
+            // The library has no error of its own for a range past the end of a truncated object.
+            Err(error @ object_store::Error::Generic { .. }) if let Some(range) = range => {
+                let size = self.0.client.head(path).await.map(|metadata| metadata.size);
+                return Err(match size {
+                    Ok(size) if size < range.end => {
+                        BucketError::Damaged(format!("object {path} has only {size} bytes"))
+                    }
+                    _ => error.into(),
+                });
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let length = response.range.end - response.range.start;
+        let mut content = BytesMut::with_capacity(length.min(MAX_PART_SIZE) as usize);
+        let mut chunks = response.into_stream();
+        while let Some(chunk) = chunks.try_next().await? {
+            self.0.health.record_answer();
+            if (content.len() + chunk.len()) as u64 > MAX_PART_SIZE {
+                return Err(BucketError::Damaged(format!("object {path} is too long")));
+            }
+            BYTES.with_label_values(&["get"]).inc_by(chunk.len() as u64);
+            content.extend_from_slice(&chunk);
+        }
+        Ok(content.freeze())
+    }
+
+    pub async fn read_segment(
+        &self,
+        segment: Segment,
+        location: BlobLocation,
+    ) -> Result<VerifiedSegment> {
+        let (part_index, range) = locate_segment(segment, location);
+        let path = self.get_part_path(location.object, part_index);
+        self.run_operation("get", READ_TIMEOUT, async move |bucket| {
+            let encoded = bucket.read_bytes(&path, Some(range)).await?;
+            bucket.0.health.record_read();
+            VerifiedSegment::decode(segment, &encoded).ok_or_else(|| {
+                let hash = segment.blob.hash;
+                BucketError::Damaged(format!("object {path} does not match blob {hash}"))
+            })
+        })
+        .await
+    }
+
+    /// Returns each member of the pack `object`, or `None` in place of one that fails verification.
+    pub async fn read_pack(&self, object: StoredObject) -> Result<Vec<Option<VerifiedSegment>>> {
+        let path = self.get_part_path(object.name, 0);
+        self.run_operation("get", READ_TIMEOUT, async move |bucket| {
+            let content = match bucket.read_bytes(&path, None).await {
+                Err(BucketError::Damaged(_)) => Bytes::new(),
+                result => result?,
+            };
+            let members = object.iter_locations().map(|(blob, location)| {
+                let segment = Segment::from_offset(blob, 0);
+                let range = locate_segment(segment, location).1;
+                let encoded = content.get(range.start as usize..range.end as usize)?;
+                VerifiedSegment::decode(segment, &content.slice_ref(encoded))
+            });
+            Ok(members.collect())
+        })
+        .await
+    }
+
+    /// Returns once the part is durable. The signature covers its SHA-256, which the bucket checks.
+    pub async fn write_part(
+        &self,
+        object: ObjectName,
+        part_index: u64,
+        part: PartBuilder,
+    ) -> Result<()> {
+        let (path, size) = (self.get_part_path(object, part_index), part.get_size());
+        self.run_operation("put", WRITE_TIMEOUT, async move |bucket| {
+            (bucket
+                .0
+                .client
+                .put(&path, PutPayload::from_iter(part.chunks)))
+            .await?;
+            BYTES.with_label_values(&["put"]).inc_by(size);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns the size of each part of `object`, which is 0 for an absent one.
+    pub async fn read_part_sizes(&self, object: &StoredObject) -> Result<Vec<u64>> {
+        let requests = (0..list_part_sizes(object).len() as u64).map(|part_index| {
+            let path = self.get_part_path(object.name, part_index);
+            self.run_operation("head", READ_TIMEOUT, async move |bucket| {
+                match bucket.0.client.head(&path).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(0),
+                    result => Ok(result?.size),
+                }
+            })
+        });
+        (futures::stream::iter(Vec::from_iter(requests))
+            .buffered(HEAD_CONCURRENCY)
+            .try_collect())
+        .await
+    }
+
+    /// Omits the keys that this program does not write.
+    pub async fn list_epoch(&self, namespace: Namespace, epoch: u32) -> Result<Listing> {
+        let directory = self.get_epoch_path(namespace, epoch);
+        self.run_operation("list", LIST_TIMEOUT, async move |bucket| {
+            let parse_key = |path: &Path| {
+                let (nonce, part_index) = path.filename()?.split_once('.')?;
+                let (nonce, part_index) = (
+                    u64::from_str_radix(nonce, 16).ok()?,
+                    part_index.parse().ok()?,
+                );
+                let id = ObjectId { epoch, nonce };
+                let expected_path = bucket.get_part_path(ObjectName { namespace, id }, part_index);
+                (expected_path == *path).then_some((nonce, part_index))
+            };
+            let (mut keys, mut listing) = (bucket.0.client.list(Some(&directory)), Listing::new());
+            while let Some(metadata) = keys.try_next().await? {
+                listing.extend(parse_key(&metadata.location).map(|key| (key, metadata.size)));
+            }
+            Ok(listing)
+        })
+        .await
+    }
+
+    /// Deletes these parts, 1,000 with each request. An absent one is no error.
+    pub async fn delete_parts(&self, parts: Vec<(ObjectName, u64)>) -> Result<()> {
+        let paths = parts
+            .into_iter()
+            .map(|(object, index)| Ok(self.get_part_path(object, index)));
+        let paths = futures::stream::iter(Vec::from_iter(paths)).boxed();
+        self.run_operation("delete", LIST_TIMEOUT, async move |bucket| {
+            let mut results = bucket.0.client.delete_stream(paths);
+            while let Some(result) = results.next().await {
+                if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                    result?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns the cluster epoch that was last written to the site's marker.
+    pub async fn read_marker(&self, marker: u64) -> Result<u64> {
+        let path = self.get_marker_path(marker);
+        self.run_operation("marker", MARKER_TIMEOUT, async move |bucket| {
+            let content = bucket.read_bytes(&path, None).await?;
+            (str::from_utf8(&content)
+                .ok()
+                .and_then(|text| text.trim_end().parse().ok()))
+            .ok_or_else(|| BucketError::Damaged(format!("object {path} holds no number")))
+        })
+        .await
+    }
+
+    pub async fn write_marker(&self, marker: u64, cluster_epoch: u64) -> Result<()> {
+        let path = self.get_marker_path(marker);
+        self.run_operation("marker", WRITE_TIMEOUT, async move |bucket| {
+            (bucket
+                .0
+                .client
+                .put(&path, format!("{cluster_epoch}\n").into()))
+            .await?;
+            Ok(())
+        })
+        .await
+    }
+}

@@ -1,0 +1,360 @@
+//! Moves a running site's content to the bucket, and back. The leader does the work, and keeps no state
+//! of its own, so a move continues after any restart.
+
+use std::{io, sync::Arc, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all};
+use rustc_hash::FxHashSet;
+use splitkey_admin_api::{
+    bucket::{MoveProgress, StoreKind},
+    pack,
+    publishing::get_unix_time,
+};
+use splitkey_bucket::Bucket;
+use splitkey_catalog::{
+    CatalogState,
+    state::{BucketCommand, FormatVersion, StorePhase, StoredObject},
+};
+use splitkey_store::{BlobRef, BlobStore, Segment};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{damage::list_absent_segments, wrap_command, writer::ObjectWriter};
+use crate::{Replicator, admin::RequestError, peer_api::CheckMarker};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After a failure, a pass waits this many times as long as it took, up to [`CHECK_TIMEOUT`].
+const PAUSE_FACTOR: u32 = 10;
+const BATCH_CONCURRENCY: usize = 4;
+const REQUEST_COUNT: usize = 4;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the verified stream of `segment`, from this origin's disk or from wherever else it is. Blocks.
+fn read_encoded_segment(store: &BlobStore, segment: Segment) -> io::Result<Vec<Bytes>> {
+    let result: Result<Vec<_>, _> = store.encode_range(segment.blob, segment.range()).collect();
+    let fetch = store
+        .get_fallback_reader(&result)
+        .map(|reader| reader.read_segment(segment));
+    match fetch.and_then(futures::executor::block_on) {
+        Some(content) => Ok(content.encode().into()),
+        None => result.map_err(io::Error::other),
+    }
+}
+
+fn create_phase_command(state: &CatalogState, phase: StorePhase, marker: u64) -> BucketCommand {
+    BucketCommand::SetPhase {
+        phase,
+        phase_version: state.get_bucket().get_summary().phase_version,
+        marker,
+        time: get_unix_time(),
+    }
+}
+
+impl Replicator {
+    /// Gives a site that has a `store.url` and has never had a generation its bucket.
+    pub(crate) async fn adopt_bucket_if_new(&self) -> Result<(), RequestError> {
+        let is_new = |state: &CatalogState| {
+            state.generation() == 0 && state.get_bucket().get_summary().marker.is_none()
+        };
+        if self.0.bucket.bucket.is_some()
+            && is_new(&self.get_applied_state())
+            && is_new(&*self.0.catalog.read_barrier().await?)
+        {
+            (self.start_move(StoreKind::Bucket).await).map_err(RequestError::from_transient)?;
+        }
+        Ok(())
+    }
+
+    /// Returns a phase version at which the move had started.
+    pub(super) async fn start_move(&self, target: StoreKind) -> anyhow::Result<u64> {
+        self.0
+            .catalog
+            .require_format(FormatVersion::SEVENTH)
+            .await?;
+        let state = self.0.catalog.read_barrier().await?;
+        if target.get_phases().contains(&state.get_store_phase()) {
+            return Ok(state.get_bucket().get_summary().phase_version);
+        }
+        let marker = match state.get_bucket().get_summary().marker {
+            Some(marker) => marker,
+            None => {
+                let identity = state
+                    .get_cluster_identity()
+                    .context("the cluster has no identity yet")?;
+                // With a fixed name, attempts at two origins could write it to two different buckets.
+                let marker = rand::random();
+                (self
+                    .0
+                    .bucket
+                    .get_bucket()?
+                    .write_marker(marker, identity.epoch))
+                .await?;
+                marker
+            }
+        };
+        if target == StoreKind::Bucket {
+            self.check_origins(marker, state.generation() > 0).await?;
+        }
+        let command = create_phase_command(&state, target.get_phases()[0], marker);
+        self.propose_bucket_command(command).await?;
+        let summary = *self
+            .0
+            .catalog
+            .read_barrier()
+            .await?
+            .get_bucket()
+            .get_summary();
+        ensure!(
+            target.get_phases().contains(&summary.phase),
+            "another move has intervened"
+        );
+        Ok(summary.phase_version)
+    }
+
+    /// Fails if an origin cannot read `marker` or, if `needs_all`, does not answer.
+    async fn check_origins(&self, marker: u64, needs_all: bool) -> anyhow::Result<()> {
+        self.read_marker(marker)
+            .await
+            .with_context(|| self.0.name.clone())?;
+        let peers = self.list_peers();
+        let checks = peers.iter().map(|peer| async move {
+            match timeout(
+                CHECK_TIMEOUT,
+                self.0.control_client.invoke(CheckMarker, peer, &marker),
+            )
+            .await
+            {
+                Ok(Ok(Some(cause))) => bail!("{}: {cause}", peer.name),
+                Ok(Ok(None)) => Ok(()),
+                _ if needs_all => bail!("{} does not answer", peer.name),
+                _ => Ok(()),
+            }
+        });
+        try_join_all(checks).await.map(drop)
+    }
+
+    /// Like [`Self::record_objects`], for content whose other copies will be deleted and that no publisher
+    /// is about to upload again.
+    pub(super) async fn record_checked_objects(
+        &self,
+        bucket: &Bucket,
+        objects: Vec<StoredObject>,
+    ) -> anyhow::Result<()> {
+        let checks = Vec::from_iter(objects.iter().map(|object| async move {
+            let sizes = bucket.read_part_sizes(object).await?;
+            ensure!(
+                list_absent_segments(object, |index| sizes[index as usize]).is_empty(),
+                "the bucket has lost an object that it had just stored"
+            );
+            Ok(())
+        }));
+        (futures::stream::iter(checks)
+            .buffer_unordered(4 * REQUEST_COUNT)
+            .try_collect::<()>())
+        .await?;
+        Ok(self.record_objects(objects).await?)
+    }
+
+    /// Returns the blobs that no origin could read, or fails at the first if `needs_all`.
+    pub(super) async fn copy_to_bucket(
+        &self,
+        blobs: Vec<BlobRef>,
+        needs_all: bool,
+    ) -> Result<Vec<BlobRef>, RequestError> {
+        if blobs.is_empty() {
+            return Ok(blobs);
+        }
+        let (scope, store) = (self.open_upload_scope().await?, self.0.store.clone());
+        let mut writer = ObjectWriter::new(scope.clone(), REQUEST_COUNT);
+        let copy = pack::spawn_transfer(move || {
+            let mut unread = Vec::new();
+            for blob in blobs {
+                match writer.write_blob(blob, |segment| read_encoded_segment(&store, segment)) {
+                    Err(error) if needs_all || writer.has_failed() => return Err(error),
+                    result => unread.extend(result.is_err().then_some(blob)),
+                }
+            }
+            Ok((writer.finish()?, unread))
+        });
+        let (objects, unread) = copy.await??;
+        (self.record_checked_objects(&scope.bucket, objects).await)
+            .map_err(RequestError::from_transient)?;
+        Ok(unread)
+    }
+
+    /// Stores on this origin's disk those of `blobs` that the bucket has, if the site is moving back.
+    pub(crate) async fn pull_from_bucket(&self, blobs: Vec<BlobRef>) {
+        let state = self.get_applied_state();
+        if state.get_store_phase() != StorePhase::MovingToLocal {
+            return;
+        }
+        let mut blobs = self.find_missing(blobs).await;
+        blobs.retain(|blob| state.get_bucket().has_intact_copy(*blob));
+        let absent = FxHashSet::from_iter(blobs.iter().copied());
+        if !blobs.is_empty()
+            && let Err(error) = self
+                .receive_pack(self.send_client_pack(blobs, absent, ()))
+                .await
+        {
+            tracing::warn!("cannot copy blobs from the bucket: {error}");
+        }
+    }
+
+    /// Has `copy` move each retained blob that is not at the target.
+    async fn move_blobs<Copy: Future<Output = anyhow::Result<()>>>(
+        &self,
+        state: Arc<CatalogState>,
+        copy: impl Fn(Vec<BlobRef>) -> Copy,
+    ) -> anyhow::Result<()> {
+        let search = self.run_blocking(move |_| {
+            let (mut blobs, mut seen) = (Vec::new(), FxHashSet::default());
+            let is_from_bucket = !state.get_store_phase().writes_to_bucket();
+            state.visit_retained_blobs(&CatalogState::default(), |blob| {
+                let bucket = state.get_bucket();
+                let must_move = match is_from_bucket {
+                    true => bucket.has_intact_copy(blob) || bucket.is_damaged(blob),
+                    // The origins have deleted a lifted blob, unless it has been uploaded again.
+                    false => {
+                        !bucket.has_intact_copy(blob) && !state.get_lifted_blobs().contains(&blob)
+                    }
+                };
+                blobs.extend((must_move && seen.insert(blob)).then_some(blob));
+            });
+            blobs
+        });
+        let (blobs, progress) = (search.await, &self.0.bucket.move_progress);
+        let sum_sizes = |blobs: &[BlobRef]| blobs.iter().map(|blob| blob.size).sum::<u64>();
+        let update_progress =
+            |update: &dyn Fn(&mut MoveProgress)| update(progress.lock().get_or_insert_default());
+        update_progress(&|progress| {
+            (progress.remaining_blob_count, progress.remaining_bytes) =
+                (blobs.len() as u64, sum_sizes(&blobs))
+        });
+        let batches = Vec::from_iter(
+            pack::split_into_packs(&blobs, |blob| *blob)
+                .into_iter()
+                .map(Vec::from),
+        );
+        let mut results = futures::stream::iter(batches)
+            .map(|batch| {
+                let (count, size, copying) = (batch.len() as u64, sum_sizes(&batch), copy(batch));
+                async move { copying.await.map(|()| (count, size)) }
+            })
+            .buffer_unordered(BATCH_CONCURRENCY);
+        let mut outcome = Ok(());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok((count, size)) => update_progress(&|progress| {
+                    progress.remaining_blob_count -= count;
+                    progress.remaining_bytes -= size;
+                }),
+                Err(error) => {
+                    update_progress(&|progress| progress.obstacle = Some(format!("{error:#}")));
+                    outcome = Err(error);
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Every commit since the move began has put its own blobs at the target, so one pass is enough.
+    async fn run_move_pass(&self) -> anyhow::Result<()> {
+        let state = Arc::new(CatalogState::clone(&*self.0.catalog.read_barrier().await?));
+        let marker = state.get_bucket().get_summary().marker.unwrap_or_default();
+        match state.get_store_phase() {
+            StorePhase::MovingToBucket => {
+                let copy = |blobs| async move {
+                    match self.copy_to_bucket(blobs, false).await?.first() {
+                        Some(blob) => bail!("no reachable origin holds blob {}", blob.hash),
+                        None => Ok(()),
+                    }
+                };
+                self.move_blobs(state.clone(), copy).await?;
+                Ok(self
+                    .propose_bucket_command(create_phase_command(
+                        &state,
+                        StorePhase::Bucket,
+                        marker,
+                    ))
+                    .await?)
+            }
+            StorePhase::MovingToLocal => {
+                let view = &self.get_cluster_view();
+                let copy = |blobs: Vec<_>| async move {
+                    let blobs = Arc::<[_]>::from(blobs);
+                    self.store_on_majority(view, blobs.clone()).await?;
+                    self.store_on_all(blobs).await;
+                    Ok(())
+                };
+                self.move_blobs(state.clone(), copy).await?;
+                let usage = self.query_cluster_use().await;
+                ensure!(usage.is_complete, "an origin does not answer");
+                let held = Vec::from_iter(usage.held_blobs);
+                let absent = self.find_missing(held).await;
+                ensure!(
+                    !absent
+                        .iter()
+                        .any(|blob| state.get_bucket().has_intact_copy(*blob)),
+                    "a response still reads a replaced file from the bucket"
+                );
+                // The copies count only for the voters that were asked.
+                let command = wrap_command(create_phase_command(&state, StorePhase::Local, marker));
+                (self
+                    .0
+                    .catalog
+                    .propose_for_voters(command, view.voters_version))
+                .await??;
+                Ok(())
+            }
+            StorePhase::Local | StorePhase::Bucket => Ok(()),
+        }
+    }
+}
+
+fn is_moving(state: &CatalogState) -> bool {
+    matches!(
+        state.get_store_phase(),
+        StorePhase::MovingToBucket | StorePhase::MovingToLocal
+    )
+}
+
+pub(super) async fn run_moves(replicator: Replicator) {
+    let progress = &replicator.0.bucket.move_progress;
+    loop {
+        if !is_moving(&replicator.get_applied_state()) || !replicator.is_leader() {
+            *progress.lock() = None;
+        }
+        replicator.wait_for_state(is_moving).await;
+        let (started_at, version) = (
+            Instant::now(),
+            replicator
+                .get_applied_state()
+                .get_bucket()
+                .get_summary()
+                .phase_version,
+        );
+        let wait_until_superseded = async {
+            while replicator.is_leader()
+                && replicator
+                    .get_applied_state()
+                    .get_bucket()
+                    .get_summary()
+                    .phase_version
+                    == version
+            {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_until_superseded => {}
+            result = replicator.run_move_pass() => if let Err(error) = result {
+                tracing::warn!("the move of the site's content is not finished: {error:#}");
+                progress.lock().get_or_insert_default().obstacle = Some(format!("{error:#}"));
+                sleep((PAUSE_FACTOR * started_at.elapsed()).min(CHECK_TIMEOUT)).await;
+            }
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,164 @@
+//! Fetches a segment that this origin's cache lacks: from its owner's cache, or else from the bucket.
+
+use std::{collections::BTreeMap, ops::Range, pin::pin, time::Duration};
+
+use futures::future::{join_all, select_ok};
+use splitkey_bucket::{Bucket, BucketError};
+use splitkey_catalog::state::{BlobLocation, StorePhase};
+use splitkey_link::{Endpoint, rpc};
+use splitkey_store::{BlobRef, CacheClass, Segment, SourceRole, VerifiedSegment};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Replicator,
+    peer_api::{HasCachedSegments, RangeRequest},
+};
+
+/// A response that has started waits this long for a bucket that fails.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Several times the usual time to a bucket's first byte. A second request mostly reaches another server.
+const BUCKET_HEDGE_DELAY: Duration = Duration::from_millis(700);
+/// Counts the time in which the owner sends no content. It includes the owner's own hedge.
+const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(1200);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Replicator {
+    pub(crate) fn get_cache_class(&self, segment: Segment) -> Option<CacheClass> {
+        let is_cacheable = self.0.bucket.get_source_role() != SourceRole::Fallback
+            && !self
+                .get_applied_state()
+                .get_takedowns()
+                .contains(&segment.blob);
+        is_cacheable.then(|| match self.find_owner(segment) {
+            Some(_) => CacheClass::Copy,
+            None => CacheClass::Owned,
+        })
+    }
+
+    /// Tells whether the caches of this origin and of the owners have all of `range`.
+    pub(crate) async fn is_cached_in_region(&self, blob: BlobRef, range: Range<u64>) -> bool {
+        let mut segments_by_owner = BTreeMap::<String, (Endpoint, Vec<Segment>)>::new();
+        for segment in
+            Segment::list_overlapping(blob, range).filter(|segment| !self.is_cached(*segment))
+        {
+            let Some(owner) = self.find_owner(segment) else {
+                return false;
+            };
+            let entry = segments_by_owner.entry(owner.name.clone());
+            entry.or_insert((owner, Vec::new())).1.push(segment);
+        }
+        let replies = join_all(segments_by_owner.values().map(|(owner, segments)| {
+            timeout(
+                QUERY_TIMEOUT,
+                self.0
+                    .control_client
+                    .invoke(HasCachedSegments, owner, segments),
+            )
+        }));
+        replies
+            .await
+            .iter()
+            .all(|reply| matches!(reply, Ok(Ok(true))))
+    }
+
+    pub(crate) fn is_cached(&self, segment: Segment) -> bool {
+        (self.0.store.get_remote_reader()).is_some_and(|reader| reader.is_cached(segment))
+    }
+
+    /// Returns `None` if the bucket lacks `segment`, has damaged it, or does not send it in time.
+    pub(crate) async fn fetch_stored_segment(&self, segment: Segment) -> Option<VerifiedSegment> {
+        let Some(owner) = self.find_owner(segment) else {
+            return self.fetch_from_bucket(segment).await;
+        };
+        let request = RangeRequest {
+            blob: segment.blob,
+            range: segment.range(),
+            may_fetch: true,
+        };
+        let mut owner_read = pin!(self.read_peer_range(&owner, &request));
+        loop {
+            match timeout(OWNER_HEDGE_DELAY, &mut owner_read).await {
+                Ok(Ok(content)) => return Some(content),
+                Ok(Err(error)) => {
+                    if !matches!(error.downcast_ref(), Some(rpc::Error::Status { .. })) {
+                        self.0.bucket.owners.exclude_peer(&owner);
+                    }
+                    return self.fetch_from_bucket(segment).await;
+                }
+                Err(_)
+                    if (self.0.exchange.get_receipt_time(&owner))
+                        .is_some_and(|time| time.elapsed() < OWNER_HEDGE_DELAY) => {}
+                Err(_) => break,
+            }
+        }
+        tokio::select! {
+            Ok(content) = owner_read => Some(content),
+            content = self.fetch_from_bucket(segment) => {
+                // The bucket was faster, so the delay was the owner's.
+                content.inspect(|_| self.0.bucket.owners.exclude_peer(&owner))
+            }
+        }
+    }
+
+    /// A response may still read a replaced file that a move has left on the origins' disks.
+    pub(crate) async fn is_only_in_bucket(&self, blob: BlobRef) -> bool {
+        self.get_applied_state().get_store_phase() == StorePhase::Bucket
+            && self.find_location(blob).await.is_some()
+    }
+
+    async fn find_location(&self, blob: BlobRef) -> Option<BlobLocation> {
+        let state = self.get_applied_state();
+        self.run_blocking(move |_| state.get_bucket().get_location(blob))
+            .await
+    }
+
+    async fn fetch_from_bucket(&self, segment: Segment) -> Option<VerifiedSegment> {
+        let bucket = self.0.bucket.bucket.as_ref()?;
+        let fetch = async {
+            // The location at which the previous attempt, before a barrier, found no intact copy.
+            let mut failed_location = None;
+            loop {
+                let location = self.find_location(segment.blob).await;
+                match location {
+                    Some(location) => match read_with_hedge(bucket, segment, location).await {
+                        Ok(content) => return Some(content),
+                        Err(BucketError::Damaged(cause)) => tracing::debug!("{cause}"),
+                        Err(BucketError::Unavailable(cause)) => {
+                            tracing::debug!("{cause}");
+                            sleep(RETRY_DELAY).await;
+                            continue;
+                        }
+                    },
+                    None => tracing::debug!("blob {} has no location", segment.blob.hash),
+                }
+                if failed_location.replace(location) == Some(location) {
+                    let (recorder, object) = (self.clone(), location?.object.id);
+                    tokio::spawn(
+                        async move { recorder.record_damage(object, vec![segment]).await },
+                    );
+                    return None;
+                }
+                // The blob may have moved to another object.
+                self.0.catalog.read_barrier().await.ok()?;
+            }
+        };
+        timeout(FETCH_TIMEOUT, fetch).await.ok()?
+    }
+}
+
+async fn read_with_hedge(
+    bucket: &Bucket,
+    segment: Segment,
+    location: BlobLocation,
+) -> Result<VerifiedSegment, BucketError> {
+    let mut first = Box::pin(bucket.read_segment(segment, location));
+    match timeout(BUCKET_HEDGE_DELAY, &mut first).await {
+        Ok(result) => result,
+        Err(_) if !bucket.try_acquire_hedge() => first.await,
+        Err(_) => {
+            let second = Box::pin(bucket.read_segment(segment, location));
+            select_ok([first, second]).await.map(|(content, _)| content)
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Handlers of the administrators' and the other origins' requests about the bucket.
+
+use http::StatusCode;
+use splitkey_admin_api::bucket::{GetBucketReport, ResumeCollection, StartMove};
+use splitkey_catalog::state::BucketCommand;
+use splitkey_link::rpc::{self, Routes};
+
+use crate::{
+    Replicator,
+    admin::RequestError,
+    peer_api::{CheckMarker, GetBucketUse, HasCachedSegments},
+};
+
+impl Replicator {
+    async fn resume_collection(&self) -> Result<(), rpc::Rejection> {
+        let state = self
+            .0
+            .catalog
+            .read_barrier()
+            .await
+            .map_err(RequestError::from)?;
+        match state.get_cluster_identity() {
+            _ if !state.is_collection_suspended() => Ok(()),
+            Some(identity) if !identity.is_rehearsal => {
+                let command = BucketCommand::ResumeCollection(identity.into());
+                Ok(self.propose_bucket_command(command).await?)
+            }
+            _ => Err((
+                StatusCode::UNPROCESSABLE_ENTITY,
+                "a rehearsal never deletes from the site's bucket".into(),
+            )),
+        }
+    }
+
+    pub(crate) fn create_bucket_routes(&self) -> Routes {
+        let [reporter, mover, resumer, checker, user, cache] = [(); 6].map(|()| self.clone());
+        Routes::default()
+            .add_rpc(GetBucketReport, async move |_, ()| {
+                Ok(reporter.create_bucket_report())
+            })
+            .add_rpc(StartMove, async move |_, target| {
+                Ok(mover
+                    .start_move(target)
+                    .await
+                    .map_err(RequestError::from_transient)?)
+            })
+            .add_rpc(ResumeCollection, async move |_, ()| {
+                resumer.resume_collection().await
+            })
+            .add_rpc(CheckMarker, async move |_, marker| {
+                Ok(checker
+                    .read_marker(marker)
+                    .await
+                    .err()
+                    .map(|error| format!("{error:#}")))
+            })
+            .add_rpc(GetBucketUse, async move |_, ()| {
+                Ok(user.get_bucket_use().await.map_err(RequestError::Storage)?)
+            })
+            .add_rpc(HasCachedSegments, async move |_, segments: Vec<_>| {
+                Ok(segments.into_iter().all(|segment| cache.is_cached(segment)))
+            })
+    }
+}

@@ -1,0 +1,233 @@
+//! One directory of the cache. A segment is a file with its content and then its proof.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, sync::Cache};
+use rustix::{
+    fs::{AtFlags, Mode, OFlags, fstatvfs, mkdirat, openat, unlinkat},
+    io::Errno,
+};
+
+use super::{CacheClass, CacheDiskConfig};
+use crate::{
+    Segment, VerifiedSegment, check_format_version, create_private_directory,
+    io_mode::IoMode,
+    layout::{format_file_name, ignore_not_found, parse_file_name},
+};
+
+const FORMAT_NAME: &str = "splitkey-segment-cache";
+/// The least that a file counts as. That bounds inodes, and the index to about 0.6% of the cache's size.
+const MIN_FILE_SIZE: u64 = 16 << 10;
+const BLOCK_SIZE: u64 = 4096;
+/// More than the proof of any segment.
+const MAX_PROOF_SIZE: u64 = 2048;
+/// Copies get all the space that owned segments leave, and at least this fraction.
+const MIN_COPY_DIVISOR: u64 = 10;
+const MAX_RESERVE_DIVISOR: u64 = 10;
+/// The rest holds segments that have been read once, so that a crawl evicts nothing popular.
+const REUSED_FRACTION: f64 = 0.7;
+
+fn get_disk_size(segment: &Segment) -> u64 {
+    let size = (segment.size() + MAX_PROOF_SIZE).next_multiple_of(BLOCK_SIZE);
+    size.max(MIN_FILE_SIZE)
+}
+
+#[derive(Clone)]
+struct DiskSizeWeighter;
+
+impl Weighter<Segment, ()> for DiskSizeWeighter {
+    fn weight(&self, segment: &Segment, (): &()) -> u64 {
+        get_disk_size(segment)
+    }
+}
+
+/// Collects the evicted segments, whose files are deleted outside the index's lock.
+#[derive(Clone, Default)]
+struct Evictions(Arc<Mutex<Vec<Segment>>>);
+
+impl Lifecycle<Segment, ()> for Evictions {
+    type RequestState = ();
+
+    fn on_evict(&self, (): &mut (), segment: Segment, (): ()) {
+        self.0.lock().push(segment);
+    }
+}
+
+type Index = Cache<Segment, (), DiskSizeWeighter, DefaultHashBuilder, Evictions>;
+
+pub(super) struct CacheDisk {
+    pub config: CacheDiskConfig,
+    directory: File,
+    owned: Index,
+    copies: Index,
+    evictions: Evictions,
+    /// Held while the capacities are computed and applied.
+    insertion_lock: Mutex<()>,
+    has_failed: AtomicBool,
+}
+
+fn format_shard_name(segment: Segment) -> String {
+    format!("{:02x}", segment.blob.hash.0[0] ^ segment.index as u8)
+}
+
+fn format_path(segment: Segment) -> String {
+    let (shard, name) = (format_shard_name(segment), format_file_name(segment.blob));
+    format!("{shard}/{name}.{}", segment.index)
+}
+
+fn parse_segment_name(name: &str) -> Option<Segment> {
+    let (blob, index) = name.split_once('.')?;
+    Some(Segment {
+        blob: parse_file_name(blob)?,
+        index: index.parse().ok()?,
+    })
+}
+
+impl CacheDisk {
+    pub fn open(config: &CacheDiskConfig) -> io::Result<Arc<Self>> {
+        create_private_directory(&config.directory)?;
+        check_format_version(&config.directory, FORMAT_NAME, 1)?;
+        let evictions = Evictions::default();
+        let create_index = || {
+            let options = OptionsBuilder::new()
+                .estimated_items_capacity(1024)
+                .weight_capacity(config.size)
+                .hot_allocation(REUSED_FRACTION)
+                .shards(1)
+                .build()
+                .expect("the options are valid");
+            let hash_builder = DefaultHashBuilder::default();
+            Index::with_options(options, DiskSizeWeighter, hash_builder, evictions.clone())
+        };
+        let disk = Arc::new(Self {
+            config: config.clone(),
+            directory: File::open(&config.directory)?,
+            owned: create_index(),
+            copies: create_index(),
+            evictions,
+            insertion_lock: Mutex::default(),
+            has_failed: AtomicBool::new(false),
+        });
+        let scanned_disk = disk.clone();
+        std::thread::Builder::new()
+            .name("cache-scan".into())
+            .spawn(move || scanned_disk.index_existing_files())?;
+        Ok(disk)
+    }
+
+    /// Their class is not stored, so they count as owned.
+    fn index_existing_files(&self) {
+        let shards = (0..=u8::MAX).map(|shard| self.config.directory.join(format!("{shard:02x}")));
+        for entry in shards.flat_map(fs::read_dir).flatten().flatten() {
+            if let Some(segment) = entry.file_name().to_str().and_then(parse_segment_name)
+                && !self.contains(segment)
+            {
+                self.insert_segment(segment, CacheClass::Owned, self.config.size);
+            }
+        }
+    }
+
+    pub fn contains(&self, segment: Segment) -> bool {
+        self.owned.contains_key(&segment) || self.copies.contains_key(&segment)
+    }
+
+    /// Returns whether this disk has `segment`.
+    pub fn record_hit(&self, segment: Segment) -> bool {
+        self.owned.get(&segment).is_some() || self.copies.get(&segment).is_some()
+    }
+
+    pub fn get_used_size(&self) -> u64 {
+        self.owned.weight() + self.copies.weight()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
+    }
+
+    pub fn open_file(&self, segment: Segment, mode: IoMode) -> io::Result<File> {
+        mode.open_file(&self.directory, &format_path(segment))
+    }
+
+    pub fn write_segment(&self, content: &VerifiedSegment, class: CacheClass) -> io::Result<()> {
+        let segment = content.get_segment();
+        let result = (self.write_file(content)).and_then(|()| self.measure_capacity(segment));
+        self.has_failed.store(result.is_err(), Relaxed);
+        match result {
+            Ok(capacity) => self.insert_segment(segment, class, capacity),
+            Err(_) => drop(self.remove_segment(segment)),
+        }
+        result.map(drop)
+    }
+
+    /// Returns the size to which the cache can grow, now that the unindexed `segment` has been written.
+    fn measure_capacity(&self, segment: Segment) -> io::Result<u64> {
+        let status = fstatvfs(&self.directory)?;
+        let max_reserve = status.f_blocks * status.f_frsize / MAX_RESERVE_DIVISOR;
+        let used_size = self.get_used_size() + get_disk_size(&segment);
+        let capacity = (used_size + status.f_bavail * status.f_frsize)
+            .saturating_sub(self.config.min_free_space.min(max_reserve));
+        Ok(capacity.min(self.config.size))
+    }
+
+    fn write_file(&self, content: &VerifiedSegment) -> io::Result<()> {
+        let segment = content.get_segment();
+        let (path, flags) = (
+            format_path(segment),
+            OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC,
+        );
+        let create_file = || openat(&self.directory, &path, flags, Mode::from_raw_mode(0o666));
+        let descriptor = match create_file() {
+            Err(Errno::NOENT) => {
+                let mode = Mode::from_raw_mode(0o777);
+                let _ = mkdirat(&self.directory, format_shard_name(segment), mode);
+                create_file()
+            }
+            result => result,
+        };
+        let ([proof, content], mut file) = (content.encode(), File::from(descriptor?));
+        file.write_all(&content)?;
+        file.write_all(&proof)
+    }
+
+    fn insert_segment(&self, segment: Segment, class: CacheClass, capacity: u64) {
+        let guard = self.insertion_lock.lock();
+        let reserved_size = (capacity / MIN_COPY_DIVISOR).min(self.copies.weight());
+        // A capacity of 0 would reset an index's fraction of reused segments.
+        self.owned
+            .set_capacity((capacity - reserved_size).max(MIN_FILE_SIZE));
+        if class == CacheClass::Owned {
+            self.owned.insert(segment, ());
+        }
+        let spare_size = capacity.saturating_sub(self.owned.weight());
+        (self.copies).set_capacity(
+            spare_size
+                .max(capacity / MIN_COPY_DIVISOR)
+                .max(MIN_FILE_SIZE),
+        );
+        if class == CacheClass::Copy {
+            self.copies.insert(segment, ());
+            let remaining_size = capacity.saturating_sub(self.copies.weight());
+            self.owned.set_capacity(remaining_size.max(MIN_FILE_SIZE));
+        }
+        drop(guard);
+        let evicted = std::mem::take(&mut *self.evictions.0.lock());
+        for segment in evicted {
+            let _ = self.remove_segment(segment);
+        }
+    }
+
+    pub fn remove_segment(&self, segment: Segment) -> io::Result<()> {
+        self.owned.remove(&segment);
+        self.copies.remove(&segment);
+        let result = unlinkat(&self.directory, format_path(segment), AtFlags::empty());
+        ignore_not_found(result.map_err(io::Error::from))
+    }
+}

@@ -1,0 +1,146 @@
+//! A bounded cache of remote segments on an origin's disks (journal/bucket-cache.md). Nothing is synced:
+//! each read verifies its bytes against the blob's hash, and a file that fails counts as a miss.
+
+mod disk;
+
+use std::{
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use self::disk::CacheDisk;
+use crate::{
+    BlobRef, ReadError, RendezvousSeed, Segment, VerifiedSegment, blob_file::BlobFile,
+    io_mode::IoMode,
+};
+
+/// Also the limit of a blob in a bucket.
+pub const MAX_CACHED_BLOB_SIZE: u64 = 1 << 40;
+
+/// Decides what a full cache evicts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CacheClass {
+    /// This origin keeps the segment for its region.
+    Owned,
+    /// Another origin keeps it too.
+    Copy,
+}
+
+#[derive(Clone, Debug)]
+pub struct CacheDiskConfig {
+    pub directory: PathBuf,
+    pub size: u64,
+    /// The cache shrinks to leave this many bytes free, up to a tenth of the file system.
+    pub min_free_space: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CacheUsage {
+    pub used_size: u64,
+    pub capacity: u64,
+    pub corrupt_segment_count: u64,
+    /// Disks that could not be opened, or whose last write failed.
+    pub failed_disk_count: u64,
+}
+
+pub struct SegmentCache {
+    disks: Vec<Arc<CacheDisk>>,
+    unopened_disk_count: u64,
+    corrupt_segment_count: AtomicU64,
+}
+
+impl SegmentCache {
+    /// Indexes the existing files in the background. Omits each disk that cannot be opened, and returns
+    /// its error.
+    pub fn open(configs: &[CacheDiskConfig]) -> (Self, Vec<io::Error>) {
+        let mut errors = Vec::new();
+        let open_disk = |config| (CacheDisk::open(config).map_err(|error| errors.push(error))).ok();
+        let cache = Self {
+            disks: configs.iter().filter_map(open_disk).collect(),
+            unopened_disk_count: errors.len() as u64,
+            corrupt_segment_count: AtomicU64::new(0),
+        };
+        (cache, errors)
+    }
+
+    /// Does not block.
+    pub fn contains(&self, segment: Segment) -> bool {
+        self.disks.iter().any(|disk| disk.contains(segment))
+    }
+
+    /// Iterates over the segments that overlap `range` and are not cached. Does not block.
+    pub fn iter_uncached(
+        &self,
+        blob: BlobRef,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Segment> + '_ {
+        Segment::list_overlapping(blob, range).filter(|segment| !self.contains(*segment))
+    }
+
+    pub fn get_usage(&self) -> CacheUsage {
+        let failed_disks = self.disks.iter().filter(|disk| disk.has_failed());
+        CacheUsage {
+            used_size: self.disks.iter().map(|disk| disk.get_used_size()).sum(),
+            capacity: self.disks.iter().map(|disk| disk.config.size).sum(),
+            corrupt_segment_count: self.corrupt_segment_count.load(Relaxed),
+            failed_disk_count: self.unopened_disk_count + failed_disks.count() as u64,
+        }
+    }
+
+    /// Returns `None` on a miss. A blocking read discards a file that is damaged.
+    pub(crate) fn read_segment<T>(
+        &self,
+        segment: Segment,
+        mode: IoMode,
+        read: impl FnOnce(&BlobFile) -> Result<T, ReadError>,
+    ) -> Option<T> {
+        let disk = self.disks.iter().find(|disk| disk.record_hit(segment))?;
+        let result = (disk.open_file(segment, mode))
+            .map_err(|error| ReadError::from_io(segment.blob, error))
+            .and_then(|file| read(&BlobFile::from_cached_segment(file, segment)));
+        match (&result, mode) {
+            (Err(error @ (ReadError::Missing(_) | ReadError::Corrupt(_))), IoMode::Blocking) => {
+                let is_corrupt = matches!(error, ReadError::Corrupt(_));
+                (self.corrupt_segment_count).fetch_add(is_corrupt.into(), Relaxed);
+                let _ = disk.remove_segment(segment);
+                None
+            }
+            _ => result.ok(),
+        }
+    }
+
+    /// `content` must be a whole segment. It goes to the next disk if a write fails.
+    pub(crate) fn write_segment(&self, content: &VerifiedSegment, class: CacheClass) {
+        let segment = content.get_segment();
+        if self.contains(segment) {
+            return;
+        }
+        // Weighted rendezvous hashing fills the disks in proportion to their sizes.
+        let segment_id = segment.compute_id();
+        let get_distance = |disk: &CacheDisk| {
+            let seed = RendezvousSeed::from_name(&disk.config.directory.to_string_lossy());
+            let fraction = (seed.compute_score(segment_id) as f64 + 1.0) / u64::MAX as f64;
+            -fraction.ln() / disk.config.size as f64
+        };
+        let mut disks = Vec::from_iter(self.disks.iter().map(|disk| (get_distance(disk), disk)));
+        disks.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let _ = (disks.iter()).any(|(_, disk)| disk.write_segment(content, class).is_ok());
+    }
+
+    /// Deletes every segment of `blob`, also those that are not indexed yet.
+    pub(crate) fn remove_blob(&self, blob: BlobRef) -> io::Result<()> {
+        // A takedown may name a blob of any size, which no bucket could have held.
+        let segments = Segment::list(blob).take_while(|_| blob.size <= MAX_CACHED_BLOB_SIZE);
+        (segments.map(|segment| self.remove_segment(segment))).fold(Ok(()), Result::and)
+    }
+
+    pub(crate) fn remove_segment(&self, segment: Segment) -> io::Result<()> {
+        let results = self.disks.iter().map(|disk| disk.remove_segment(segment));
+        results.fold(Ok(()), Result::and)
+    }
+}

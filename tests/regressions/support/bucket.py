@@ -1,0 +1,223 @@
+"""A real S3 server on loopback, a proxy that adds faults to it, and a cluster that keeps its content there."""
+
+import collections
+import contextlib
+import http.client
+import http.server
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+import urllib.parse
+from pathlib import Path
+from xml.etree import ElementTree
+
+from regressions.support.case import require_condition
+from regressions.support.cluster import reserve_base_port
+from regressions.support.consensus import ConsensusCluster
+from regressions.support.waiting import wait_until
+
+WEED = Path("/opt/splitkey-s3/bin/weed")
+BUCKET, ACCESS_KEY_ID, SECRET_ACCESS_KEY = "mirror", "test-key", "test-secret"
+XML_NAMESPACE = "{http://s3.amazonaws.com/doc/2006-03-01/}"
+
+
+class S3Server:
+    """SeaweedFS. It checks the signature of each signed request; this class's own requests are anonymous."""
+
+    def __enter__(self):
+        require_condition(WEED.exists(), f"{WEED} is missing; run scripts/install-dependencies")
+        self.directory = Path(tempfile.mkdtemp(prefix="seaweedfs-"))
+        base_port = reserve_base_port()
+        self.port = base_port + 6
+        actions = ["Admin", "Read", "Write", "List"]
+        credentials = [{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]
+        identities = [
+            {"name": "origin", "credentials": credentials, "actions": actions},
+            {"name": "anonymous", "actions": actions},
+        ]
+        (self.directory / "s3.json").write_text(json.dumps({"identities": identities}))
+        command = [WEED, "server", f"-dir={self.directory}", "-ip=127.0.0.1", "-master.telemetry=false", "-s3"]
+        for index, service in enumerate(("master", "volume", "filer", "s3")):
+            port = base_port + 2 * index
+            command += [f"-{service}.port={port}", f"-{service}.port.grpc={port + 1}"]
+        command += [
+            f"-s3.config={self.directory}/s3.json",
+            f"-s3.localSocket={self.directory}/s3.sock",
+            f"-filer.localSocket={self.directory}/filer.sock",
+            "-s3.port.iceberg=0",
+            "-master.peers=none",
+            "-master.volumeSizeLimitMB=2048",
+            "-volume.max=64",
+            "-volume.minFreeSpace=1MiB",
+        ]
+        with open(self.directory / "log", "wb") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd=self.directory)
+        try:
+            is_ready = wait_until(self.try_create_bucket, 90)
+            require_condition(is_ready, (self.directory / "log").read_text()[-2000:])
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def try_create_bucket(self):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            self.send_request("PUT", "")
+            return self.send_request("PUT", "/ready", b"ready")[0] == 200
+        return False
+
+    def send_request(self, method, path, body=None):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=30)) as connection:
+            connection.request(method, f"/{BUCKET}{path}", body)
+            response = connection.getresponse()
+            return response.status, response.read()
+
+    def list_objects(self, prefix="site/"):
+        """Returns the size of each key below `prefix`, without the site's marker."""
+        sizes, query = {}, {"list-type": 2, "prefix": prefix}
+        while True:
+            status, body = self.send_request("GET", "?" + urllib.parse.urlencode(query))
+            assert status == 200, body
+            page = ElementTree.fromstring(body)
+            for item in page.iter(XML_NAMESPACE + "Contents"):
+                sizes[item.findtext(XML_NAMESPACE + "Key")] = int(item.findtext(XML_NAMESPACE + "Size"))
+            query["continuation-token"] = page.findtext(XML_NAMESPACE + "NextContinuationToken")
+            if not query["continuation-token"]:
+                return {key: size for key, size in sizes.items() if "/site-" not in key}
+
+    def read_object(self, key):
+        return self.send_request("GET", f"/{key}")[1]
+
+    def write_object(self, key, content):
+        assert self.send_request("PUT", f"/{key}", content)[0] == 200
+
+    def delete_object(self, key):
+        assert self.send_request("DELETE", f"/{key}")[0] == 204
+
+    def find_keys(self, content):
+        """Returns the keys of the objects that hold the first bytes of `content`."""
+        return [key for key in self.list_objects() if content[:256] in self.read_object(key)]
+
+
+class FaultyRequestHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def log_message(self, *_):
+        pass
+
+    def handle(self):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            super().handle()
+
+    def forward_request(self):
+        proxy = self.server
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        operation = {"POST": "DELETE"}.get(self.command, self.command)
+        operation = "MARKER" if "/site-" in self.path else "LIST" if "list-type" in self.path else operation
+        proxy.request_counts[operation] += 1
+        fault = proxy.faults.get(operation, proxy.faults.get("*"))
+        time.sleep(proxy.delay)
+        if fault == "hold":
+            wait_until(lambda: proxy.faults.get(operation, proxy.faults.get("*")) != "hold", 600)
+        if fault == "reset":
+            self.close_connection = True
+            return
+        if fault == "throttle":
+            self.send_reply(503, [], b"<Error><Code>SlowDown</Code></Error>")
+            return
+        if fault == "discard":
+            self.send_reply(200, [("ETag", '"0"')], b"")
+            return
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", proxy.target_port)) as connection:
+            connection.request(self.command, self.path, body, dict(self.headers))
+            response = connection.getresponse()
+            content = response.read()
+        if fault == "lose-reply":
+            self.close_connection = True
+            return
+        if fault == "corrupt" and content:
+            content = content[:-1] + bytes([content[-1] ^ 1])
+        proxy.response_sizes[operation] += len(content)
+        headers = [
+            (name, value)
+            for name, value in response.getheaders()
+            if name.lower() != "transfer-encoding" and (name.lower() != "content-length" or self.command == "HEAD")
+        ]
+        self.send_reply(response.status, headers, content, is_truncated=fault == "truncate")
+
+    def send_reply(self, status, headers, content, is_truncated=False):
+        self.send_response_only(status)
+        for name, value in headers + [("Content-Length", len(content))] * (self.command != "HEAD"):
+            self.send_header(name, value)
+        self.end_headers()
+        if self.command != "HEAD":
+            self.wfile.write(content[: len(content) // 2] if is_truncated else content)
+        self.close_connection |= is_truncated
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request
+
+
+class FaultyProxy(http.server.ThreadingHTTPServer):
+    """`faults` maps GET, HEAD, PUT, LIST, DELETE, MARKER or * to a fault.
+
+    The faults are hold (until it is removed), reset, throttle, discard (a PUT), lose-reply, corrupt and truncate.
+    """
+
+    request_queue_size = 1024
+
+    def __init__(self, target_port):
+        super().__init__(("127.0.0.1", 0), FaultyRequestHandler)
+        self.target_port, self.faults, self.delay = target_port, {}, 0
+        self.request_counts, self.response_sizes = collections.Counter(), collections.Counter()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+class BucketCluster(ConsensusCluster):
+    """Its origins reach `server` through `proxy`. Unless `is_configured`, `add_store_table` must tell them of it."""
+
+    def __init__(self, server, origin_count=3, edge_count=1, origin_settings=(), is_configured=True, **options):
+        self.server, self.proxy = server, FaultyProxy(server.port)
+        arguments = ["--store", f"s3://{BUCKET}/site"] * is_configured + list(options.pop("dev_arguments", ()))
+        super().__init__(origin_count, edge_count, origin_settings, dev_arguments=arguments, **options)
+        self.environment = {
+            **{name: value for name, value in self.environment.items() if not name.startswith("AWS_")},
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.proxy.server_port}",
+            "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
+            "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
+        }
+
+    def add_store_table(self, origin, prefix="site", lines=""):
+        self.edit_config(origin, r"(\[store\]\n(.+\n)*)?\Z", f'\n[store]\nurl = "s3://{BUCKET}/{prefix}"\n{lines}')
+
+    def get_store_report(self):
+        result = self.run_command("store status", "--json")
+        return json.loads(result.stdout) if result.returncode == 0 else {}
+
+    def measure_directory(self, origin, name):
+        """Returns the bytes in the files below the data directory's subdirectory `name`."""
+        size = 0
+        for directory, _, names in os.walk(Path(origin["data_directory"]) / name):
+            for file_name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    size += os.stat(Path(directory) / file_name).st_size
+        return size
+
+    def erase_caches(self):
+        """Restarts every node with nothing cached."""
+        for node in self.origins + self.edges:
+            self.kill_node(node)
+            shutil.rmtree(Path(node["data_directory"]) / ("cache" * (node in self.origins)), ignore_errors=True)
+        for node in self.origins + self.edges:
+            self.start_node(node)
+        for node in self.origins + self.edges:
+            self.wait_until_ready(node)
