@@ -27,6 +27,8 @@ pub struct BucketReport {
     pub stored_bytes: u64,
     /// Blobs whose object is missing or wrong.
     pub damaged_blob_count: u64,
+    /// Advances with each round of collection.
+    pub collection_epoch: u32,
     pub is_collection_suspended: bool,
     /// Why the last round of collection has failed. Only the leader reports it.
     pub collection_error: Option<String>,

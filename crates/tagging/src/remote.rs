@@ -32,7 +32,7 @@ pub(super) fn finish_read_task(mut task: ReadTask, reader: &RemoteReader, cache:
     // Reads of local content need the permit.
     task.permit = None;
     let (blob, offset) = (task.pin.blob(), task.offset);
-    reader.spawn_read(Segment::from_offset(blob, offset), move |fetched| {
+    reader.spawn_range_read(blob, offset..offset + 1, move |fetched| {
         task.send_result(get_content(fetched.as_deref(), &cache, blob, offset));
     });
 }

@@ -22,6 +22,12 @@ from regressions.support.waiting import wait_until
 
 WEED = Path("/opt/splitkey-s3/bin/weed")
 BUCKET, ACCESS_KEY_ID, SECRET_ACCESS_KEY = "mirror", "test-key", "test-secret"
+PROMPT_COLLECTION = (
+    "publishing.audit_interval=200ms",
+    "publishing.minimum_retention=0s",
+    "publishing.retained_generations=1",
+    "store.deletion_delay=0s",
+)
 XML_NAMESPACE = "{http://s3.amazonaws.com/doc/2006-03-01/}"
 
 
@@ -199,9 +205,21 @@ class BucketCluster(ConsensusCluster):
     def add_store_table(self, origin, prefix="site", lines=""):
         self.edit_config(origin, r"(\[store\]\n(.+\n)*)?\Z", f'\n[store]\nurl = "s3://{BUCKET}/{prefix}"\n{lines}')
 
-    def get_store_report(self):
-        result = self.run_command("store status", "--json")
-        return json.loads(result.stdout) if result.returncode == 0 else {}
+    def get_store_report(self, config=None):
+        """Returns the leader's report, or an empty one."""
+        result = self.run_command("store status", "--json", config=config)
+        reports = json.loads(result.stdout)["origins"].values() if result.returncode == 0 else []
+        return next((report for report in reports if report and report["is_leader"]), {})
+
+    def check_files(self, files):
+        for name, content in files.items():
+            status, body, _ = self.fetch_until_answered(f"/{name}", 60)
+            assert (status, body == content) == (200, True), f"/{name} got status {status} and {body[:80]}"
+
+    def wait_for_rounds(self, count, config=None):
+        """Waits until `count` more rounds of collection have started."""
+        expected_epoch = wait_until(lambda: self.get_store_report(config), 60)["collection_epoch"] + count
+        assert wait_until(lambda: self.get_store_report(config).get("collection_epoch", 0) >= expected_epoch, 60, 0.3)
 
     def measure_directory(self, origin, name):
         """Returns the bytes in the files below the data directory's subdirectory `name`."""

@@ -11,8 +11,8 @@ use tokio::time::{Instant, timeout_at};
 const SEGMENTS_PER_REQUEST: usize = 256;
 
 /// Asks each segment's owner in each region to fill it, and returns after `timeout` at the latest.
-/// It omits the blobs that are not in `store`, whose sizes are unverified. The others are pinned
-/// meanwhile, which permits their fill.
+/// `blobs` must be stored, since their sizes are otherwise unverified. They are pinned meanwhile, which
+/// permits their fill.
 pub async fn prefetch(
     client: &rpc::Client,
     store: &BlobStore,
@@ -25,7 +25,6 @@ pub async fn prefetch(
     let create_plan = move || {
         blobs.sort_unstable();
         blobs.dedup();
-        blobs.retain(|blob| store.contains(*blob));
         let pins: Vec<_> = blobs.iter().map(|blob| store.pin(*blob)).collect();
         let segments: Vec<_> = blobs.into_iter().flat_map(Segment::list).collect();
         (pins, assign_segments(&edges, &segments), segments)

@@ -169,6 +169,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(publications::replicate)
         .add_handler(async move |context, Prefetch { id, timeout }| {
             let blobs = publications::read_reserved_blobs(&context, id).await?;
+            let blobs = context.replicator.select_readable(blobs).await;
             Ok(prefetch(blobs, timeout.min(MAX_REQUEST_TIMEOUT)).await)
         })
         .add_handler(publications::commit)

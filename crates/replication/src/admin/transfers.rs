@@ -84,7 +84,10 @@ pub(super) async fn get_lost_blobs(context: Context, _: GetLostBlobs) -> Reply<G
     // A blob is recorded before it is uploaded, so the state is read after the stores.
     let state = context.read_state().await?;
     blobs.extend(state.iter_unconfirmed_blobs());
-    blobs.extend((state.get_bucket().iter_damaged_segments()).map(|segment| segment.blob));
+    let damaged = state
+        .get_bucket()
+        .iter_damaged_segments(BlobRef::from_content(&[]));
+    blobs.extend(damaged.map(|segment| segment.blob));
     blobs.sort_unstable();
     blobs.dedup();
     Ok(blobs)

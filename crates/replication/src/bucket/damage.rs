@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt};
-use splitkey_admin_api::publishing::BATCH_LENGTH;
 use splitkey_bucket::{
     Bucket, BucketError,
     layout::{list_part_segments, list_part_sizes, locate_segment},
@@ -12,7 +11,7 @@ use splitkey_catalog::{
     CatalogState,
     state::{BucketCommand, ObjectId, StoredObject},
 };
-use splitkey_store::{BlobRef, Segment};
+use splitkey_store::{BlobHash, BlobRef, Segment};
 
 use crate::{Replicator, admin::RequestError};
 
@@ -129,10 +128,16 @@ impl Replicator {
         bucket: &Bucket,
         state: &CatalogState,
     ) -> anyhow::Result<()> {
-        use rand::seq::IteratorRandom;
-
-        let segments =
-            (state.get_bucket().iter_damaged_segments()).sample(&mut rand::rng(), RECHECK_COUNT);
+        let start = BlobRef {
+            hash: BlobHash(rand::random()),
+            size: 0,
+        };
+        let segments = Vec::from_iter(
+            state
+                .get_bucket()
+                .iter_damaged_segments(start)
+                .take(RECHECK_COUNT),
+        );
         let mut intact = BTreeMap::<_, Vec<_>>::new();
         for segment in segments {
             let Some(location) = state.get_bucket().get_location(segment.blob) else {
@@ -144,7 +149,6 @@ impl Replicator {
                 Err(error) => return Err(error.into()),
             }
         }
-        const { assert!(RECHECK_COUNT <= BATCH_LENGTH) };
         for (object, segments) in intact {
             let is_damaged = false;
             self.propose_bucket_command(BucketCommand::SetDamaged {

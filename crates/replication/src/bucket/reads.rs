@@ -62,6 +62,18 @@ impl Replicator {
             .all(|reply| matches!(reply, Ok(Ok(true))))
     }
 
+    /// Returns those of `blobs` that this origin's disk or the bucket has. The others' sizes are unverified.
+    pub(crate) async fn select_readable(&self, mut blobs: Vec<BlobRef>) -> Vec<BlobRef> {
+        let state = self.get_applied_state();
+        let selection = self.run_blocking(move |inner| {
+            blobs.retain(|blob| {
+                state.get_bucket().has_intact_copy(*blob) || inner.store.contains(*blob)
+            });
+            blobs
+        });
+        selection.await
+    }
+
     pub(crate) fn is_cached(&self, segment: Segment) -> bool {
         (self.0.store.get_remote_reader()).is_some_and(|reader| reader.is_cached(segment))
     }

@@ -101,9 +101,10 @@ impl Replicator {
             url: store.config.url.as_ref().map(ToString::to_string),
             error: is_failing
                 .then(|| marker_error.unwrap_or_else(|| "the bucket does not answer".into())),
+            collection_epoch: summary.epoch,
             object_count: summary.object_count,
             stored_bytes: summary.stored_size,
-            damaged_blob_count: state.get_bucket().iter_damaged_segments().len() as u64,
+            damaged_blob_count: state.get_bucket().count_damaged_blobs() as u64,
             is_collection_suspended: state.is_collection_suspended() && summary.object_count > 0,
             collection_error: store.collection_error.lock().clone(),
             move_progress: store.move_progress.lock().clone(),

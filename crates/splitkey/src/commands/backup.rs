@@ -17,6 +17,7 @@ use splitkey_admin_api::{
     pack,
     publishing::{BATCH_LENGTH, FindAbsent, get_unix_time},
 };
+use splitkey_catalog::{CatalogState, state::StorePhase};
 use splitkey_publisher::{PublishError, Session};
 use splitkey_store::{BlobRef, BlobStore};
 
@@ -39,6 +40,9 @@ pub struct Arguments {
     /// Also read the content that is already there, and replace what is damaged
     #[arg(long)]
     verify: bool,
+    /// Copy no content, for a site that has it in a bucket. Such a backup lasts for `store.deletion_delay`
+    #[arg(long)]
+    catalog_only: bool,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -91,6 +95,20 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Ok(catalog)
     };
     let mut catalog = fetch_catalog().await?;
+    if arguments.catalog_only {
+        ensure!(
+            catalog.state.get_store_phase() == StorePhase::Bucket,
+            "--catalog-only needs a site whose content is in a bucket; see `splitkey store status`"
+        );
+        ensure!(
+            store.list().next().is_none(),
+            "{directory:?} holds content, which --catalog-only would let grow stale; name another directory"
+        );
+        backup.write_catalog(&catalog)?;
+        let generation = catalog.state.generation();
+        print_outcome!("Backed up the catalog of generation {generation} to {directory:?}.");
+        return Ok(());
+    }
     let damaged = match arguments.verify {
         true => find_damaged_blobs(store)?,
         false => BTreeSet::new(),
@@ -107,7 +125,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             .copied(),
     );
     if !lifted.is_empty() {
-        lost.extend(find_lost_blobs(&admin, &lifted).await);
+        lost.extend(find_lost_blobs(&admin, &lifted, &catalog.state).await);
     }
     loop {
         let mut missing = Vec::from_iter(retained.difference(&lost).copied().filter(is_missing));
@@ -115,8 +133,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         missing.retain(is_missing);
         if let Err(PublishError::Unavailable { .. }) = result {
             // The origins may have expired, taken down or lost one of these blobs.
-            lost.extend(find_lost_blobs(&admin, &missing).await);
             catalog = fetch_catalog().await?;
+            lost.extend(find_lost_blobs(&admin, &missing, &catalog.state).await);
             retained = list_retained_blobs(&catalog.state);
             if (missing.iter()).any(|blob| lost.contains(blob) || !retained.contains(blob)) {
                 continue;
@@ -185,8 +203,14 @@ async fn download_blobs(
     session.download_blobs(blobs, store_pack).await
 }
 
-/// Returns those of `blobs` that every origin lacks, of the origins that answer.
-async fn find_lost_blobs(admin: &Admin, blobs: &[BlobRef]) -> BTreeSet<BlobRef> {
+/// Returns those of `blobs` that the bucket of `state` lacks, and every origin that answers.
+async fn find_lost_blobs(
+    admin: &Admin,
+    blobs: &[BlobRef],
+    state: &CatalogState,
+) -> BTreeSet<BlobRef> {
+    let mut blobs = blobs.to_vec();
+    blobs.retain(|blob| !state.get_bucket().has_intact_copy(*blob));
     let queries = admin.origins.iter().map(async |origin| {
         let mut missing = BTreeSet::new();
         for batch in blobs.chunks(BATCH_LENGTH) {

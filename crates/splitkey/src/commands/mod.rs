@@ -35,6 +35,7 @@ mod rules;
 mod settings;
 mod stats;
 mod status;
+mod store;
 mod takedown;
 mod trace;
 
@@ -71,6 +72,8 @@ pub enum Command {
     Unblock(block::UnblockArguments),
     /// List the blocked networks
     Blocks(block::ListArguments),
+    /// Show where the content is kept, or move it to a bucket and back
+    Store(store::Arguments),
     /// Print or replace the rules that deny clients or limit their rate and daily bytes
     Rules(rules::Arguments),
     /// Check a configuration, certificates, limits, reachability, quorum and CAA
@@ -146,6 +149,7 @@ impl Command {
             Self::Block(arguments) => block::run_block(arguments).await,
             Self::Unblock(arguments) => block::run_unblock(arguments).await,
             Self::Blocks(arguments) => block::run_list(arguments).await,
+            Self::Store(arguments) => store::run(arguments).await,
             Self::Rules(arguments) => rules::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Origin(arguments) => daemon::run::<OriginNode>(arguments).await,

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use splitkey_admin_api::{pack, publishing::get_unix_time};
 use splitkey_catalog::{
     CatalogState, Command, Resolution, RestorePurpose, restore_catalog,
-    state::{CatalogPath, Change, FormatVersion, Provenance, PublicationId},
+    state::{CatalogPath, Change, FormatVersion, Provenance, PublicationId, StorePhase},
 };
 use splitkey_link::{Endpoint, Role, validate_name};
 use splitkey_origin::config::OriginConfig;
@@ -56,6 +56,9 @@ pub struct Arguments {
     /// Proceed without damaged files, which get status 503 until they are published again
     #[arg(long)]
     accept_data_loss: bool,
+    /// Use the content that is still in the site's bucket, as for a backup that has only the catalog
+    #[arg(long)]
+    use_bucket: bool,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -124,7 +127,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let blob_directory = config.data_directory.join("blobs");
     create_private_directory(&blob_directory)?;
     let store = BlobStore::open(blob_directory)?;
-    let mut blobs = Vec::from_iter(list_retained_blobs(&state));
+    let is_catalog_only =
+        state.get_store_phase() == StorePhase::Bucket && backup.store.list().next().is_none();
+    let mut blobs = Vec::new();
+    if arguments.use_bucket || is_catalog_only {
+        check_bucket(&config, &state, time).await?;
+        state.suspend_collection();
+    } else {
+        state.forget_bucket();
+        blobs.extend(list_retained_blobs(&state));
+    }
     let lifted = state.list_lifted_blobs();
     blobs.retain(|blob| !lifted.contains(blob) || backup.store.has_copy(*blob));
     let damaged = copy_blobs(&blobs, &backup.store, &store)?;
@@ -172,6 +184,30 @@ pub async fn run(arguments: Arguments) -> Result<()> {
          {consequence}",
         blobs.len() - damaged.len(),
         format_unix_time(time)
+    );
+    Ok(())
+}
+
+/// Fails unless this origin can read the bucket of `state`, which was saved at the Unix time `time`.
+async fn check_bucket(config: &OriginConfig, state: &CatalogState, time: u64) -> Result<()> {
+    let marker = (state.get_bucket().get_summary().marker)
+        .filter(|_| state.get_store_phase() == StorePhase::Bucket)
+        .context(
+            "--use-bucket: the site's content was not in a bucket at the time of the backup",
+        )?;
+    let bucket = (config.store.open_bucket()?)
+        .context("key `store.url`: the backup's content is in a bucket")?;
+    (bucket.read_marker(marker).await)
+        .with_context(|| format!("cannot find the site in {}", bucket.get_url()))?;
+    if get_unix_time().saturating_sub(time) > config.store.deletion_delay.as_secs() {
+        splitkey_publisher::print_diagnostic!(
+            "warning: the backup is older than `store.deletion_delay`, so some of its objects may be gone"
+        );
+    }
+    splitkey_publisher::print_diagnostic!(
+        "The content stays in {}. The origins check its objects when they start, and delete none \
+         until `splitkey store resume-collection`; see `splitkey store status`.",
+        bucket.get_url()
     );
     Ok(())
 }

@@ -7,9 +7,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use splitkey_link::{ClusterId, ClusterIdentity};
+use splitkey_pages::PagedMap;
 use splitkey_store::{BlobRef, Segment, stream::get_encoded_size};
 
-use crate::state::{CatalogState, Outcome, PublicationId, Rejection, sorted_map::SortedMap};
+use crate::state::{CatalogState, Outcome, PublicationId, Rejection};
 
 /// Where published content must be durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,13 +134,13 @@ pub struct BucketSummary {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BucketState {
     summary: BucketSummary,
-    locations: Arc<SortedMap<BlobRef, LocationEntry>>,
-    objects: Arc<SortedMap<ObjectId, ObjectEntry>>,
-    members: Arc<SortedMap<ObjectId, Arc<[BlobRef]>>>,
+    locations: PagedMap<BlobRef, LocationEntry>,
+    objects: PagedMap<ObjectId, ObjectEntry>,
+    members: PagedMap<ObjectId, Arc<[BlobRef]>>,
     /// Each with the `epoch_time` of its retirement.
-    retired: Arc<SortedMap<ObjectId, u64>>,
+    retired: PagedMap<ObjectId, u64>,
     /// Each with a segment that was missing or wrong.
-    damaged: Arc<BTreeMap<BlobRef, u64>>,
+    damaged: PagedMap<BlobRef, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,14 +203,14 @@ impl BucketState {
     pub fn has_intact_copy(&self, blob: BlobRef) -> bool {
         match blob.size {
             0 => self.summary.phase != StorePhase::Local && blob == BlobRef::from_content(&[]),
-            _ => self.locations.get(&blob).is_some() && !self.damaged.contains_key(&blob),
+            _ => self.locations.get(&blob).is_some() && !self.is_damaged(blob),
         }
     }
 
     pub fn get_object(&self, id: ObjectId) -> Option<StoredObject> {
         Some(StoredObject {
             name: self.get_name(id)?,
-            members: self.members.get(&id)?.clone(),
+            members: self.members.get(&id)?.value().clone(),
         })
     }
 
@@ -220,21 +221,30 @@ impl BucketState {
             ObjectId { epoch, nonce }
         });
         (self.objects.iter_after(&last_earlier))
-            .filter(|(_, entry)| entry.location_count > 0)
-            .filter_map(|(id, _)| self.get_object(*id))
+            .filter(|item| item.location_count > 0)
+            .filter_map(|item| self.get_object(*item.key()))
     }
 
     /// Iterates over the retired objects, each with the Unix time of its retirement.
     pub fn iter_retired_objects(&self) -> impl Iterator<Item = (StoredObject, u64)> {
-        (self.retired.iter()).filter_map(|(id, time)| Some((self.get_object(*id)?, *time)))
+        (self.retired.iter()).filter_map(|item| Some((self.get_object(*item.key())?, *item)))
     }
 
-    pub fn iter_damaged_segments(&self) -> impl ExactSizeIterator<Item = Segment> {
-        (self.damaged.iter()).map(|(&blob, &index)| Segment { blob, index })
+    /// Iterates once over the damaged blobs, starting after `start`, with the segment that has failed.
+    pub fn iter_damaged_segments(&self, start: BlobRef) -> impl Iterator<Item = Segment> {
+        let items = self.damaged.iter_after(&start).chain(self.damaged.iter());
+        items.take(self.damaged.len()).map(|item| Segment {
+            blob: *item.key(),
+            index: *item,
+        })
+    }
+
+    pub fn count_damaged_blobs(&self) -> usize {
+        self.damaged.len()
     }
 
     pub fn is_damaged(&self, blob: BlobRef) -> bool {
-        self.damaged.contains_key(&blob)
+        self.damaged.get(&blob).is_some()
     }
 
     fn record_object(&mut self, object: &StoredObject) {
@@ -248,13 +258,14 @@ impl BucketState {
             reserved_epoch: self.summary.epoch,
             location_count: members.len() as u32,
         };
-        Arc::make_mut(&mut self.objects).insert(id, entry);
-        Arc::make_mut(&mut self.members).insert(id, object.members.clone());
+        self.objects.insert(id, entry);
+        self.members.insert(id, object.members.clone());
         self.summary.object_count += 1;
         self.summary.stored_size += object.get_content_size();
         for (blob, BlobLocation { offset, .. }) in members {
             self.remove_location(blob);
-            Arc::make_mut(&mut self.locations).insert(blob, LocationEntry { object: id, offset });
+            self.locations
+                .insert(blob, LocationEntry { object: id, offset });
         }
     }
 
@@ -267,28 +278,29 @@ impl BucketState {
         let Some((id, mut entry)) = self.get_entry_of(blob) else {
             return;
         };
-        Arc::make_mut(&mut self.locations).remove(&blob);
+        self.locations.remove(&blob);
         if self.is_damaged(blob) {
-            Arc::make_mut(&mut self.damaged).remove(&blob);
+            self.damaged.remove(&blob);
         }
         entry.location_count -= 1;
-        Arc::make_mut(&mut self.objects).insert(id, entry);
+        self.objects.insert(id, entry);
         if entry.location_count == 0 {
-            Arc::make_mut(&mut self.retired).insert(id, self.summary.epoch_time);
+            self.retired.insert(id, self.summary.epoch_time);
         }
     }
 
     fn retire_all_objects(&mut self) {
-        for (id, entry) in Vec::from_iter(self.objects.iter().copied()) {
+        for item in self.objects.iter() {
+            let (id, entry) = (*item.key(), *item);
             let location_count = 0;
-            Arc::make_mut(&mut self.objects).insert(
+            self.objects.insert(
                 id,
                 ObjectEntry {
                     location_count,
                     ..entry
                 },
             );
-            Arc::make_mut(&mut self.retired).insert(id, self.summary.epoch_time);
+            self.retired.insert(id, self.summary.epoch_time);
         }
         (self.locations, self.damaged) = Default::default();
     }
@@ -299,9 +311,9 @@ impl BucketState {
             && let Some(object) = self.get_object(id)
             && self.retired.get(&id).is_some()
         {
-            Arc::make_mut(&mut self.retired).remove(&id);
-            Arc::make_mut(&mut self.objects).remove(&id);
-            Arc::make_mut(&mut self.members).remove(&id);
+            self.retired.remove(&id);
+            self.objects.remove(&id);
+            self.members.remove(&id);
             self.summary.object_count -= 1;
             self.summary.stored_size -= object.get_content_size();
         }
@@ -340,6 +352,13 @@ impl CatalogState {
         }
     }
 
+    /// For a state with which another log starts, and whose content is in the bucket.
+    pub fn suspend_collection(&mut self) {
+        if let Some(collector) = &mut self.records.bucket.summary.collector {
+            collector.cluster_epoch = u64::MAX;
+        }
+    }
+
     /// For a state with which another log starts, and whose content is on local disks.
     pub fn forget_bucket(&mut self) {
         self.records.bucket = BucketState::default();
@@ -354,7 +373,7 @@ impl CatalogState {
                 && entry.reserved_epoch < bucket.summary.epoch
             {
                 entry.reserved_epoch = bucket.summary.epoch;
-                Arc::make_mut(&mut bucket.objects).insert(id, entry);
+                bucket.objects.insert(id, entry);
             }
         }
     }
@@ -426,11 +445,11 @@ impl CatalogState {
                         .get_entry_of(blob)
                         .is_some_and(|(id, _)| id == object)
                     {
-                        let damaged = Arc::make_mut(&mut bucket.damaged);
+                        let damaged = &mut bucket.damaged;
                         match is_damaged {
                             true => damaged.insert(blob, index),
                             false => damaged.remove(&blob),
-                        };
+                        }
                     }
                 }
             }
