@@ -9,6 +9,7 @@ use std::{
 use futures::future::join_all;
 use serde::Serialize;
 use splitkey_catalog::ClusterView;
+use splitkey_link::slow_origins::{GetSlowOriginReports, SlowOrigins};
 use splitkey_link::{ClusterIdentity, Endpoint, fleet, rpc};
 use splitkey_tls::{CertificateSummary, KeyType};
 use tokio::time::timeout;
@@ -24,6 +25,7 @@ use crate::{
         GetLatestRequests, HealthReport, RequestCounts, RequestSample, UnrepairedBlobs,
     },
     history::{GetRateHistory, RateHistory},
+    problems::{Avoidance, find_avoidance},
     problems::{Problem, ProblemKind, Severity, find_edge_problem, list_problems},
     report::{EdgeStatistics, GetReport, OriginReport},
     roster::{Roster, UnconnectedEdge, fetch_roster},
@@ -210,6 +212,8 @@ pub struct OriginStatus {
     pub disk_fault: Option<String>,
     /// Its mean delay, if the other origins have recently found it slow.
     pub answer_delay_seconds: Option<f64>,
+    /// Present while edges avoid it because it is slow.
+    pub avoidance: Option<Avoidance>,
 }
 
 impl OriginStatus {
@@ -275,6 +279,8 @@ pub struct Reply {
     pub standing: ClusterStanding,
     /// The mean delays of the origins that this one has found slow, by name.
     pub slow_origins: BTreeMap<String, Duration>,
+    /// What edges say of slow origins, by edge name.
+    pub edge_claims: BTreeMap<String, SlowOrigins>,
     /// `None` if the origin is unreachable or runs release 0.4.0.
     pub storage: Option<StorageReport>,
 }
@@ -294,6 +300,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             standing,
             storage,
             slow_origins,
+            edge_claims,
         ) = tokio::join!(
             timeout(REPORT_TIMEOUT, client.invoke(GetReport, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetEvidence, &origin, &())),
@@ -313,6 +320,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 REPORT_TIMEOUT,
                 splitkey_catalog::admin::list_slow_origins(client, &origin)
             ),
+            timeout(
+                REPORT_TIMEOUT,
+                client.invoke(GetSlowOriginReports, &origin, &())
+            ),
         );
         let report = match report {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -328,6 +339,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             disk_fault: disk_fault.ok().and_then(Result::ok).flatten(),
             standing: standing.ok().and_then(Result::ok).unwrap_or_default(),
             slow_origins: slow_origins.ok().and_then(Result::ok).unwrap_or_default(),
+            edge_claims: edge_claims.ok().and_then(Result::ok).unwrap_or_default(),
             storage: storage.ok().and_then(Result::ok),
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
@@ -448,6 +460,8 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         .filter(|reply| (reply.report.as_ref()).is_ok_and(|report| report.catalog.is_ok()))
         .map(|reply| (reply.origin.name.clone(), reply.standing.clone()))
         .collect();
+    let edge_claims = BTreeMap::from_iter(replies.iter().flat_map(|reply| &reply.edge_claims));
+    let live_edge_count = heartbeats.values().filter(|edge| edge.is_live).count();
     let mut status = SiteStatus {
         identity: (standings.values().filter_map(|standing| standing.identity)).reduce(
             |first, second| {
@@ -485,7 +499,10 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         counters: sum_counters(statistics.values().flatten().copied()),
         origins: replies
             .iter()
-            .map(|reply| describe_origin(reply, replies, &history))
+            .map(|reply| OriginStatus {
+                avoidance: find_avoidance(&reply.origin.name, &edge_claims, live_edge_count),
+                ..describe_origin(reply, replies, &history)
+            })
             .collect(),
         last_minute,
         total,
@@ -556,6 +573,7 @@ fn describe_origin(reply: &Reply, replies: &[Reply], history: &RateHistory) -> O
         unrepaired_blobs: health.map(|health| health.unrepaired.count),
         recent_requests: health.map(|health| health.recent_requests.clone()),
         disk_fault: reply.disk_fault.clone(),
+        avoidance: None,
         answer_delay_seconds: (replies.iter())
             .find_map(|other| other.slow_origins.get(&origin.name))
             .map(Duration::as_secs_f64),

@@ -100,7 +100,7 @@ pub enum EdgeFrame<'a> {
     Ping(u64),
     /// Link frame: the edge is shutting down, so close each connection after its current response.
     Drain,
-    /// Like `Drain`, for one connection. Only after a `Load` with `can_drain_connections`.
+    /// Like `Drain`, for one connection. Only after a `Load` with `is_extended`.
     DrainConnection,
     /// Opens a connection that carries only a descriptor's records.
     Attach(Attach),
@@ -170,8 +170,8 @@ pub struct OriginLoad {
     pub utilization: Option<NonZeroU8>,
     /// It has no vote, so each of its majority barriers takes one more peer.
     pub is_learner: bool,
-    /// False for release 0.4.0, which closes the link on a `DrainConnection`.
-    pub can_drain_connections: bool,
+    /// The origin accepts `DrainConnection`, and reports changes unasked. False for release 0.4.0.
+    pub is_extended: bool,
     /// What a read from its disk takes, from [`Self::round_disk_delay`].
     pub disk_delay: Duration,
 }
@@ -207,7 +207,7 @@ impl Default for OriginLoad {
             share: Self::FULL_SHARE,
             utilization: None,
             is_learner: false,
-            can_drain_connections: false,
+            is_extended: false,
             disk_delay: Duration::ZERO,
         }
     }
@@ -469,7 +469,7 @@ impl<'a> OriginFrame<'a> {
                     payload.put_u8(load.utilization.map_or(0, NonZeroU8::get));
                     payload.put_u8(
                         OriginLoad::encode_disk_delay(load.disk_delay) << 2
-                            | u8::from(load.can_drain_connections) << 1
+                            | u8::from(load.is_extended) << 1
                             | u8::from(load.is_learner),
                     );
                     payload.put_u8(load.share.get());
@@ -572,7 +572,7 @@ impl<'a> OriginFrame<'a> {
                         share: NonZeroU8::new(share).ok_or(FrameError::Malformed)?,
                         utilization: NonZeroU8::new(utilization),
                         is_learner: flags & 1 != 0,
-                        can_drain_connections: flags & 2 != 0,
+                        is_extended: flags & 2 != 0,
                         disk_delay: OriginLoad::DISK_DELAY_UNIT * u32::from(flags >> 2),
                     })
                 }

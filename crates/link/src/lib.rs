@@ -30,6 +30,7 @@ mod resolver;
 pub mod revocation;
 pub mod rpc;
 mod size;
+pub mod slow_origins;
 mod supervision;
 mod tcp_option;
 mod tick;

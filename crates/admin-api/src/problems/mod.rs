@@ -1,5 +1,6 @@
 //! What in a site's status needs an operator's attention, what it means and what to do.
 
+mod avoidance;
 mod clusters;
 mod edges;
 mod origins;
@@ -7,7 +8,11 @@ mod site;
 
 use serde::Serialize;
 
-pub use self::{edges::find_edge_problem, origins::CERTIFICATE_WARNING_TIME};
+pub use self::{
+    avoidance::{Avoidance, find_avoidance},
+    edges::find_edge_problem,
+    origins::CERTIFICATE_WARNING_TIME,
+};
 use crate::{health::RequestSample, status::SiteStatus};
 
 /// From this ratio, refusals are a problem.
@@ -120,6 +125,7 @@ pub enum ProblemKind {
     CatchingUp,
     MissingBlobs,
     SlowMember,
+    SlowOrigin,
     CutsDownloads,
     Down,
     OutOfDns,
@@ -233,6 +239,11 @@ impl ProblemKind {
                 Warning,
                 "The origin does not lead, and leaves a read group of three or more. In a pair it delays its partner's requests.",
                 "Check the origin's CPU load and its packet loss. This warning outlasts the cause by 30 s or more.",
+            ),
+            Self::SlowOrigin => (
+                Warning,
+                "Edges send clients to other origins while those have room.",
+                "Check the origin's CPU load, its packet loss and its disk. Edges return within 20 s of the repair.",
             ),
             Self::CutsDownloads => (
                 Warning,

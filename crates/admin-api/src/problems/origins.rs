@@ -32,6 +32,18 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
             let message = format!("answers the other origins {:.0} ms late", seconds * 1e3);
             Problem::new(ProblemKind::SlowMember, name, message)
         }));
+        problems.extend(origin.avoidance.as_ref().map(|avoidance| {
+            let symptom = match avoidance.has_slow_disk {
+                true => "a read from its disk takes",
+                false => "its links often stall, for",
+            };
+            let message = format!(
+                "is avoided by {}: {symptom} {:.0} ms",
+                format_count(avoidance.edge_count as u64, "edge"),
+                avoidance.delay_seconds * 1e3
+            );
+            Problem::new(ProblemKind::SlowOrigin, name, message)
+        }));
         let low_space = describe_low_space(&origin.disks);
         problems.extend(low_space.map(|text| Problem::new(ProblemKind::LowDiskSpace, name, text)));
         for certificate in &origin.certificates {

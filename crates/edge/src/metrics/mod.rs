@@ -33,6 +33,14 @@ pub(crate) static ORIGIN_LATENCIES: LazyLock<GaugeVec> = LazyLock::new(|| {
     register(GaugeVec::new(options, &["origin"]))
 });
 
+pub(crate) static SLOW_VERDICTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let options = Opts::new(
+        "splitkey_edge_slow_origin_verdicts_total",
+        "Times that a worker found an origin to be much slower than the others",
+    );
+    register(IntCounterVec::new(options, &["origin"]))
+});
+
 pub(crate) static FAILOVER_CLOSES: LazyLock<IntCounter> = LazyLock::new(|| {
     register(IntCounter::new(
         "splitkey_edge_failover_closes_total",
@@ -65,6 +73,8 @@ pub(crate) enum MoveCause {
     /// The client is waiting for tags.
     Late,
     Imbalance,
+    /// The origin answers much later than others.
+    Slow,
 }
 
 impl MoveCause {
@@ -74,6 +84,7 @@ impl MoveCause {
             Self::NotAccepting => "not_accepting",
             Self::Late => "late",
             Self::Imbalance => "imbalance",
+            Self::Slow => "slow",
         }])
     }
 }

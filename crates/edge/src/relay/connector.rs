@@ -1,14 +1,18 @@
 //! Keeps each worker linked to the origins that are assigned to it.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     io,
+    mem::replace,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use backon::{BackoffBuilder, ExponentialBuilder};
-use splitkey_link::{Credentials, Endpoint, Protocol, RelayStream, Role};
+use splitkey_link::{
+    Credentials, Endpoint, Protocol, RelayStream, Role, rpc,
+    slow_origins::{MAX_REPORTED_ORIGIN_COUNT, SlowOrigins, Slowness},
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -16,11 +20,11 @@ use tokio::{
 
 use super::{
     Relay,
-    assignment::assign_origins_for_hosts,
-    selection::OriginProfile,
-    worker::{LinkLatency, LinkState, WorkerHandle},
+    assignment::{Availability, OriginReport, OriginState, assign_links},
+    selection::{Candidate, OriginProfile},
+    worker::{LinkState, SharedReport, WorkerHandle},
 };
-use crate::{distance::OriginDistances, metrics};
+use crate::{distance::OriginDistances, metrics, slow_origins::report_slow_origins};
 
 /// Jitter makes each delay up to twice as long.
 const RETRY_DELAYS: ExponentialBuilder = ExponentialBuilder::new()
@@ -35,43 +39,99 @@ const STABLE_LINK_AGE: Duration = Duration::from_secs(1);
 const ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// A link is retired after it has not been assigned for this long.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(60);
+/// An origin that has been assigned for this long, and has no usable link, is replaced by the next.
+const CONNECT_GRACE_PERIOD: Duration = Duration::from_millis(900);
 
 /// The task that links one worker to one origin. It retires the link when this is dropped.
 struct LinkTask {
     is_assigned: watch::Sender<bool>,
+    started_at: Instant,
     assigned_at: Instant,
-    latency: LinkLatency,
+    report: SharedReport,
+}
+
+/// The links of all workers to one origin.
+struct OriginLinks {
+    state: OriginState,
+    /// By worker index.
+    tasks: HashMap<usize, LinkTask>,
+}
+
+impl OriginLinks {
+    fn new(origin: &Endpoint, distances: &OriginDistances) -> Self {
+        let mut state = OriginState::default();
+        state.report.candidate = Candidate::new(OriginProfile {
+            name: origin.name.as_str().into(),
+            round_trip: distances.get_estimator(origin),
+        });
+        let tasks = HashMap::new();
+        Self { state, tasks }
+    }
+
+    /// Takes the worst of the workers' reports, since idle workers know least.
+    fn update_state(&mut self, now: Instant) {
+        let reports = (self.tasks.values()).filter_map(|task| task.report.lock().clone());
+        let report = reports.max_by_key(|OriginReport { candidate, .. }| {
+            let is_slow = candidate.evidence.is_confirmed_outlier();
+            (is_slow, candidate.load.utilization)
+        });
+        let is_overdue = |task: &LinkTask| now >= task.started_at + CONNECT_GRACE_PERIOD;
+        let state = &mut self.state;
+        state.availability = match report {
+            Some(_) => Availability::Usable,
+            None if self.tasks.values().any(is_overdue) => Availability::Unusable,
+            None => Availability::Unknown,
+        };
+        let labels = [&*state.report.candidate.origin.name];
+        if self.tasks.is_empty() {
+            let _ = metrics::ORIGIN_LATENCIES.remove_label_values(&labels);
+            let _ = metrics::ORIGIN_LINKS.remove_label_values(&labels);
+        } else {
+            let latency = (report.as_ref()).and_then(|report| report.candidate.get_latency());
+            let seconds = latency.map_or(f64::INFINITY, |latency| latency.as_secs_f64());
+            (metrics::ORIGIN_LATENCIES.with_label_values(&labels)).set(seconds);
+        }
+        match report {
+            Some(report) => state.report = report,
+            None => state.report.candidate.evidence.verdict = None,
+        }
+    }
+
+    fn get_slowness(&self) -> Option<Slowness> {
+        let verdict = self.state.report.candidate.evidence.verdict?;
+        verdict.is_confirmed.then_some(verdict.slowness)
+    }
 }
 
 pub(super) async fn maintain_links(
-    Relay {
-        workers, limits, ..
-    }: Relay,
+    relay: Relay,
     credentials: Credentials,
     mut origins: watch::Receiver<Vec<Endpoint>>,
     distances: OriginDistances,
 ) {
-    // Spreads the remainder of an uneven assignment over the fleet.
-    let rotation = usize::from(rand::random::<u16>());
-    let mut tasks = HashMap::<(usize, Endpoint), LinkTask>::new();
-    let start_task = |(worker_index, origin): &(usize, Endpoint)| {
+    let Relay {
+        workers, limits, ..
+    } = &relay;
+    let (slow_sender, slow_receiver) = watch::channel(SlowOrigins::new());
+    let client = rpc::Client::new(credentials.clone());
+    splitkey_link::spawn_supervised(report_slow_origins(client, origins.clone(), slow_receiver));
+    let mut all_links = BTreeMap::<Endpoint, OriginLinks>::new();
+    let start_task = |worker_index: usize, origin: &Endpoint, profile: &OriginProfile| {
         let (is_assigned, receiver) = watch::channel(true);
-        let latency = LinkLatency::default();
+        let report = SharedReport::default();
         let target = LinkTarget {
-            worker: Arc::clone(&workers[*worker_index]),
+            worker: Arc::clone(&workers[worker_index]),
             credentials: credentials.clone(),
             origin: origin.clone(),
-            latency: latency.clone(),
-            profile: OriginProfile {
-                name: origin.name.as_str().into(),
-                round_trip: distances.get_estimator(origin),
-            },
+            report: report.clone(),
+            profile: profile.clone(),
         };
         splitkey_link::spawn_supervised(maintain_link(target, receiver));
         LinkTask {
             is_assigned,
+            started_at: Instant::now(),
             assigned_at: Instant::now(),
-            latency,
+            report,
         }
     };
     // Replaced processes can run for hours, and their links count against the edge's limit.
@@ -81,36 +141,33 @@ pub(super) async fn maintain_links(
     loop {
         let is_revoked = credentials.is_own_name_revoked();
         (workers.iter()).for_each(|worker| worker.is_edge_revoked.store(is_revoked, Relaxed));
-        let mut endpoints = origins.borrow_and_update().clone();
-        endpoints.sort();
-        let measure_origin = |endpoint: &Endpoint| {
-            let tasks = tasks.iter().filter(|((_, origin), _)| origin == endpoint);
-            let latency = tasks
-                .filter_map(|(_, task)| task.latency.lock().clone())
-                .min_by_key(|(latency, _)| *latency);
-            let gauge = metrics::ORIGIN_LATENCIES.with_label_values(&[&endpoint.name]);
-            let seconds = latency.as_ref().map(|(latency, _)| latency.as_secs_f64());
-            gauge.set(seconds.unwrap_or(f64::INFINITY));
-            latency
-        };
-        let latencies: Vec<_> = endpoints.iter().map(measure_origin).collect();
-        let assignment = assign_origins_for_hosts(workers.len(), &latencies, rotation);
-        let now = Instant::now();
-        for (worker_index, origin_indexes) in assignment.into_iter().enumerate() {
-            for index in origin_indexes
-                .into_iter()
-                .filter(|_| !is_drained(worker_index))
-            {
-                let entry = tasks.entry((worker_index, endpoints[index].clone()));
-                entry.or_insert_with_key(start_task).assigned_at = now;
-            }
+        let (endpoints, now) = (origins.borrow_and_update().clone(), Instant::now());
+        all_links.retain(|origin, _| endpoints.contains(origin));
+        for origin in endpoints {
+            let create_links = |origin: &Endpoint| OriginLinks::new(origin, &distances);
+            (all_links.entry(origin).or_insert_with_key(create_links)).update_state(now);
         }
-        tasks.retain(|(worker_index, origin), task| {
-            task.is_assigned.send_replace(task.assigned_at == now);
-            now < task.assigned_at + RETIREMENT_DELAY
-                && endpoints.contains(origin)
-                && !is_drained(*worker_index)
-        });
+        let states = Vec::from_iter(all_links.values().map(|links| links.state.clone()));
+        let assignment = assign_links(workers.len(), &states);
+        for (index, (origin, OriginLinks { state, tasks })) in all_links.iter_mut().enumerate() {
+            for (worker_index, origin_indexes) in assignment.iter().enumerate() {
+                if origin_indexes.contains(&index) && !is_drained(worker_index) {
+                    let profile = &state.report.candidate.origin;
+                    let start_task = || start_task(worker_index, origin, profile);
+                    (tasks.entry(worker_index).or_insert_with(start_task)).assigned_at = now;
+                }
+            }
+            tasks.retain(|worker_index, task| {
+                let is_assigned = task.assigned_at == now;
+                (task.is_assigned)
+                    .send_if_modified(|value| replace(value, is_assigned) != is_assigned);
+                now < task.assigned_at + RETIREMENT_DELAY && !is_drained(*worker_index)
+            });
+        }
+        let slow_origins = (all_links.iter())
+            .filter_map(|(origin, links)| Some((origin.name.clone(), links.get_slowness()?)));
+        let slow_origins = SlowOrigins::from_iter(slow_origins.take(MAX_REPORTED_ORIGIN_COUNT));
+        slow_sender.send_if_modified(|current| replace(current, slow_origins) != *current);
         if let Ok(Err(_)) = timeout(ASSIGNMENT_INTERVAL, origins.changed()).await {
             // The list is final.
             sleep(ASSIGNMENT_INTERVAL).await;
@@ -122,7 +179,7 @@ struct LinkTarget {
     worker: Arc<WorkerHandle>,
     credentials: Credentials,
     origin: Endpoint,
-    latency: LinkLatency,
+    report: SharedReport,
     profile: OriginProfile,
 }
 
@@ -146,7 +203,7 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
                     _ = is_assigned.wait_for(|_| false) => None,
                 };
                 gauge.dec();
-                *target.latency.lock() = None;
+                *target.report.lock() = None;
                 let Some(error) = error else {
                     return target.worker.retire_links();
                 };
@@ -158,7 +215,7 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
             }
             Err(error) => error.to_string(),
         };
-        if std::mem::replace(&mut last_error, error.clone()) != last_error {
+        if replace(&mut last_error, error.clone()) != last_error {
             tracing::warn!(%origin, %error, "relay link is down");
         }
         sleep(retry_delays.next().unwrap_or_default()).await;
@@ -175,10 +232,10 @@ async fn run_link(
         worker,
         credentials,
         origin,
-        latency,
+        report,
         profile,
     } = target;
-    let mut state = worker.add_link(stream, latency.clone(), profile.clone());
+    let mut state = worker.add_link(stream, report.clone(), profile.clone());
     loop {
         let needs_replacement = match &*state.borrow_and_update() {
             LinkState::Closed(error) => return error.to_string(),
@@ -206,7 +263,7 @@ async fn run_link(
                 tracing::info!(%origin, "replacing a relay link");
                 drop(state);
                 worker.retire_links();
-                state = worker.add_link(stream, latency.clone(), profile.clone());
+                state = worker.add_link(stream, report.clone(), profile.clone());
             }
         }
     }

@@ -23,7 +23,12 @@ use super::{
 
 /// Silence after a request that triggers a ping.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(100);
-const IDLE_PING_DELAY: Duration = Duration::from_secs(5);
+/// On a link that never falls silent, a ping shares a request's write at this interval, to detect stalls.
+const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// An origin closes an unused link after 30 s of silence.
+const IDLE_PING_DELAY: Duration = Duration::from_secs(20);
+/// Replaces [`IDLE_PING_DELAY`] for an origin of release 0.4.0, which reports changes only in answers.
+const POLLING_PING_DELAY: Duration = Duration::from_secs(5);
 /// Replaces [`IDLE_PING_DELAY`] while the link has connections that clients may reuse.
 const USED_PING_DELAY: Duration = Duration::from_secs(2);
 /// After this long without an answer, clients no longer wait for the link even if there is no other.
@@ -93,6 +98,8 @@ pub(super) struct Link {
     probe: Probe,
     /// Value and send time of the latest ping.
     last_ping: (u64, Instant),
+    /// While the latest ping is unanswered, the start of the current silence.
+    silence_start_time: Option<Instant>,
 }
 
 enum Probe {
@@ -123,6 +130,7 @@ impl Link {
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
             last_ping: (RELEASE_PING_FLAGS | PACKING_PING_FLAG, now),
+            silence_start_time: None,
         };
         link.send_ping(now);
         link
@@ -148,6 +156,12 @@ impl Link {
 
     pub fn is_accepting(&self) -> bool {
         self.get_health() == LinkHealth::Accepting
+    }
+
+    /// Returns the origin's latency, if it is measured and can serve clients.
+    pub fn get_usable_latency(&self) -> Option<Duration> {
+        (self.candidate.get_latency())
+            .filter(|_| self.is_accepting() && self.candidate.has_content())
     }
 
     pub fn has_status(&self) -> bool {
@@ -207,6 +221,12 @@ impl Link {
     pub fn send_request(&mut self, id: ConnectionId, frame: EdgeFrame, now: Instant) {
         self.send(id, frame);
         self.request_count += 1;
+        if self.has_unconfirmed_data
+            && self.silence_start_time.is_none()
+            && now >= self.last_ping.1 + BUSY_PING_INTERVAL
+        {
+            self.push_ping(now);
+        }
         (self.has_unconfirmed_data, self.has_connections) = (true, true);
         if let Probe::ScheduledAt(time) = &mut self.probe {
             *time = (*time).min(now + ACTIVE_PING_DELAY);
@@ -220,15 +240,42 @@ impl Link {
         }
     }
 
+    /// Sends a ping unless the last one lacks its pong.
+    pub fn sample_delay(&mut self, now: Instant) {
+        if self.silence_start_time.is_none() {
+            self.send_ping(now);
+        }
+    }
+
+    /// Whether a trial can compare the link with others.
+    pub fn is_comparable(&self) -> bool {
+        self.is_accepting == Some(true) && !self.is_retired && self.liveness < Liveness::Silent
+    }
+
     /// Any input proves liveness, because a pong may be queued behind other frames.
     pub fn handle_input(&mut self, now: Instant) {
+        if let Some(start_time) = &mut self.silence_start_time {
+            let (silence, origin) = (
+                now - std::mem::replace(start_time, now),
+                &mut self.candidate,
+            );
+            // An origin that has just started is busy with its new links.
+            if let (false, Some(round_trip)) = (
+                origin.needs_samples(),
+                origin.origin.round_trip.get_estimate(),
+            ) {
+                origin.evidence.record_silence(silence, round_trip);
+            }
+        }
         (self.liveness, self.input_time) = (Liveness::Responsive, now);
         self.probe = Probe::ScheduledAt(if self.has_unconfirmed_data {
             now + ACTIVE_PING_DELAY
         } else if self.has_connections {
             self.last_ping.1 + USED_PING_DELAY
-        } else {
+        } else if self.candidate.load.is_extended {
             self.last_ping.1 + IDLE_PING_DELAY
+        } else {
+            self.last_ping.1 + POLLING_PING_DELAY
         });
     }
 
@@ -244,6 +291,7 @@ impl Link {
         }
         let (expected_value, sent_at) = self.last_ping;
         if value == expected_value {
+            self.silence_start_time = None;
             self.candidate.record_round_trip(now - sent_at, now);
             self.needs_padding = self.candidate.origin.round_trip.get_estimate()
                 > Some(WIDE_AREA_ROUND_TRIP)
@@ -302,6 +350,13 @@ impl Link {
     }
 
     fn send_ping(&mut self, now: Instant) {
+        self.probe = Probe::PendingSince(now);
+        self.has_unconfirmed_data = false;
+        self.push_ping(now);
+    }
+
+    /// Sends a ping without starting the timeout for its answer.
+    fn push_ping(&mut self, now: Instant) {
         let is_measured = (self.last_ping.0 + 1) as u32 >= PADDING_PING_NUMBERS.start;
         let flag = if self.needs_padding && is_measured {
             PADDING_PING_FLAG
@@ -309,8 +364,7 @@ impl Link {
             0
         };
         self.last_ping = ((self.last_ping.0 + 1) & !PADDING_PING_FLAG | flag, now);
-        self.probe = Probe::PendingSince(now);
-        self.has_unconfirmed_data = false;
+        self.silence_start_time.get_or_insert(now);
         self.send(LINK_ID, EdgeFrame::Ping(self.last_ping.0));
     }
 }

@@ -15,6 +15,7 @@ mod io;
 mod limits;
 mod link;
 mod listener;
+mod outliers;
 mod placement;
 mod poller;
 mod queue;

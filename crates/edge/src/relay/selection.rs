@@ -12,6 +12,7 @@ use std::{
 
 use splitkey_link::frame::{OriginDemand, OriginLoad};
 
+use super::outliers::LinkEvidence;
 use super::window::{TARGET_TAG_UTILIZATION, TARGET_UTILIZATION, compute_window};
 use crate::distance::MinRoundTrip;
 
@@ -28,7 +29,7 @@ pub(super) fn is_equally_near(latency: Duration, least_latency: Duration) -> boo
 }
 
 /// Takes a share of a sequence of offers, evenly spaced.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct OfferCounter {
     remainder: u8,
 }
@@ -50,7 +51,7 @@ pub(super) struct OriginProfile {
 }
 
 /// What a worker knows about the origin at the end of one link.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Candidate {
     pub origin: OriginProfile,
     sample_count: usize,
@@ -59,12 +60,20 @@ pub(super) struct Candidate {
     pub demand: Option<OriginDemand>,
     /// It refuses every new client of this edge.
     pub is_at_connection_limit: bool,
+    pub evidence: LinkEvidence,
     offers: OfferCounter,
     /// The connections that its weight has earned, minus those that it took.
     deficit: f64,
 }
 
 impl Candidate {
+    pub fn new(origin: OriginProfile) -> Self {
+        Self {
+            origin,
+            ..Self::default()
+        }
+    }
+
     pub fn record_round_trip(&mut self, sample: Duration, now: Instant) {
         self.origin.round_trip.record_sample(sample, now);
         self.sample_count += 1;
@@ -76,7 +85,8 @@ impl Candidate {
 
     /// Returns the time from sending a request on this link to receiving its head.
     pub fn get_latency(&self) -> Option<Duration> {
-        Some(self.origin.round_trip.get_estimate()? + self.load.barrier_latency)
+        let round_trip = self.origin.round_trip.get_estimate()?;
+        Some(round_trip + self.load.barrier_latency + self.evidence.get_penalty())
     }
 
     pub fn has_content(&self) -> bool {
@@ -90,15 +100,17 @@ impl Candidate {
         Some(self.load.get_utilization()?.max(scale * tag_utilization))
     }
 
-    /// Returns whether the origin is nearly full, and its latency. An unmeasured link is last.
-    fn get_tier_key(&self) -> (bool, Duration) {
-        let is_full = self.is_at_connection_limit
+    /// Whether the origin is nearly full.
+    pub fn is_full(&self) -> bool {
+        self.is_at_connection_limit
             || (self.demand)
-                .is_some_and(|demand| demand.get_utilization() >= OriginDemand::SPILL_LIMIT);
-        (
-            is_full,
-            self.get_latency().unwrap_or(Duration::from_hours(1)),
-        )
+                .is_some_and(|demand| demand.get_utilization() >= OriginDemand::SPILL_LIMIT)
+    }
+
+    /// An unmeasured link is last.
+    fn get_tier_key(&self) -> (bool, Duration) {
+        let latency = self.get_latency().unwrap_or(Duration::from_hours(1));
+        (self.is_full(), latency)
     }
 }
 

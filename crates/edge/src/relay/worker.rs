@@ -21,12 +21,13 @@ use rustix::{
     net::sockopt,
 };
 use socket2::SockRef;
-use splitkey_link::{RelayStream, frame::HostExpiry};
+use splitkey_link::RelayStream;
 use splitkey_network::BlockList;
 use tokio::sync::{mpsc, watch};
 
 use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
+    assignment::OriginReport,
     batching::Batching,
     client_rate::MAX_UNSENT_LENGTH,
     listener::Acceptor,
@@ -64,8 +65,8 @@ pub(super) enum LinkState {
     Closed(io::Error),
 }
 
-/// A link's [`Engine::get_link_latency`] and the hosts to which it does not apply, which its worker keeps up to date.
-pub(super) type LinkLatency = Arc<Mutex<Option<(Duration, HostExpiry)>>>;
+/// A link's [`Engine::get_link_report`], which its worker keeps up to date.
+pub(super) type SharedReport = Arc<Mutex<Option<OriginReport>>>;
 
 enum Message {
     Client(Client, SocketAddr),
@@ -83,7 +84,7 @@ struct LinkSocket {
     input: BytesMut,
     needs_replacement: bool,
     state: watch::Sender<LinkState>,
-    latency: LinkLatency,
+    report: SharedReport,
     origin: OriginProfile,
 }
 
@@ -136,7 +137,7 @@ impl WorkerHandle {
     pub fn add_link(
         &self,
         stream: RelayStream,
-        latency: LinkLatency,
+        report: SharedReport,
         origin: OriginProfile,
     ) -> watch::Receiver<LinkState> {
         let (state, receiver) = watch::channel(LinkState::Live);
@@ -145,7 +146,7 @@ impl WorkerHandle {
             input: BytesMut::new(),
             needs_replacement: false,
             state,
-            latency,
+            report,
             origin,
         })));
         receiver
@@ -325,11 +326,11 @@ impl<Source: ContentSource> Worker<Source> {
         }
         (handle.has_origin_capacity).store(self.engine.has_origin_capacity(), Relaxed);
         handle.health.store(health as u8, Relaxed);
+        let has_report_change = self.engine.take_report_change();
         for (&link_index, link) in &mut self.links {
-            // A retired link's successor has taken over its latency.
-            if !link.state.is_closed() {
-                *link.latency.lock() = (self.engine.get_link_latency(link_index))
-                    .map(|latency| (latency, self.engine.get_host_expiry(link_index).clone()));
+            // A retired link's successor has taken over its report.
+            if has_report_change && !link.state.is_closed() {
+                *link.report.lock() = self.engine.get_link_report(link_index);
             }
             let needs_replacement = self.engine.needs_replacement(link_index);
             if std::mem::replace(&mut link.needs_replacement, needs_replacement)

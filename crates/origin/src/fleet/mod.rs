@@ -3,6 +3,7 @@
 
 mod registry;
 mod roster;
+mod slow_origins;
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -85,6 +86,7 @@ impl Fleet {
         let (state, poll_admission) = (self.state.clone(), admission.clone());
         let catalog = self.catalog.clone();
         roster::create_routes(self.catalog.clone())
+            .merge(slow_origins::create_routes())
             .add_rpc(PollRevocations, async move |peer, known_version| {
                 let change = wait_for_revocations(state.clone(), known_version);
                 let reply = tokio::time::timeout(PollRevocations::MAX_WAIT, change)

@@ -16,7 +16,7 @@ use splitkey_tls::SiteCertificates;
 use super::engine::ConnectionKey;
 use crate::{
     admission::{EdgeIndex, Queue, Stage},
-    connection::Peer,
+    connection::{Environment, Peer},
     metrics::SentKind,
 };
 
@@ -36,6 +36,8 @@ const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 
 /// A smaller change of the utilization of the tag capacity is not announced.
 const MIN_UTILIZATION_CHANGE: f64 = 0.0005;
+/// A smaller fall of the barrier's latency is not announced unasked.
+const MIN_LATENCY_CHANGE: Duration = Duration::from_millis(5);
 
 /// Each `Padding` frame is twice as long as the last, as the congestion window is in slow start.
 const PADDING_LENGTHS: RangeInclusive<usize> = 16 << 10..=256 << 10;
@@ -148,15 +150,39 @@ impl Link {
         }
     }
 
-    /// Tells the edge whether its share has room for another client. Returns whether that has changed.
-    pub fn announce_capacity(&mut self) -> bool {
+    /// Sends, unasked, the changes that move this origin in the edge's ranking, because the edge
+    /// seldom pings an idle link. Returns whether there was any.
+    pub fn announce_changes(
+        &mut self,
+        load: OriginLoad,
+        environment: &Environment,
+        host_expiry: &HostExpiry,
+    ) -> bool {
+        let backlog_length = self.peer.output.get_unsent().len();
+        let classify_demand = |demand: OriginDemand| {
+            let is_full = demand.get_utilization() >= OriginDemand::SPILL_LIMIT;
+            (demand.is_catching_up, is_full)
+        };
+        let (announced, demand) = (
+            self.announced_load,
+            self.peer.get_demand(&environment.handle),
+        );
+        // An edge learns of a rise of the latency by using the link.
+        if self.announced_demand.map(classify_demand) != Some(classify_demand(demand))
+            || announced.is_learner != load.is_learner
+            || announced.barrier_latency > load.barrier_latency * 5 / 4 + MIN_LATENCY_CHANGE
+        {
+            self.announce_load(load, &environment.handle);
+        }
+        if *host_expiry != self.announced_host_expiry {
+            self.announce_host_expiry(&environment.certificates);
+        }
         let is_full = self.peer.share.is_full();
-        let has_changed = std::mem::replace(&mut self.is_announced_full, is_full) != is_full;
-        if has_changed {
+        if std::mem::replace(&mut self.is_announced_full, is_full) != is_full {
             let frame = OriginFrame::Pong(if is_full { FULL_PONG } else { NOT_FULL_PONG });
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
-        has_changed
+        self.peer.output.get_unsent().len() > backlog_length
     }
 
     /// Checks the ID of a new connection.

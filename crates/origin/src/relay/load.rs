@@ -202,7 +202,7 @@ impl LoadSampler {
             utilization: (self.config.concentrates_load)
                 .then(|| OriginLoad::encode_utilization(self.announced_utilization)),
             is_learner: self.config.is_learner(),
-            can_drain_connections: true,
+            is_extended: true,
             disk_delay: Duration::ZERO,
         })
     }

@@ -2,6 +2,8 @@
 //! time, readiness events and link bytes.
 
 mod deferral;
+mod evacuation;
+mod opening;
 mod output;
 mod takeover;
 mod timeouts;
@@ -24,12 +26,13 @@ use splitkey_record::ContentType;
 pub(super) use self::deferral::TIMESTAMP_INTERVAL;
 use super::{
     ClientSocket, ContentSource, RelayConfig,
+    assignment::OriginReport,
     connection::{Connection, InputEvent, MAX_DISCARDED_LENGTH, Phase, Route},
     download::Download,
     limits::WriteBacklog,
-    link::{Link, LinkHealth},
-    selection::{OriginProfile, choose_origin},
-    window::SurgeDetector,
+    link::{Link, LinkHealth, Liveness},
+    outliers::OutlierDetector,
+    selection::OriginProfile,
 };
 use crate::metrics::Outcome;
 
@@ -50,7 +53,9 @@ pub struct Engine<Socket, Source: ContentSource> {
     literal_buffer: Option<Box<[u8; MAX_LITERAL_LENGTH]>>,
     route_count: u64,
     random: SmallRng,
-    surge_detector: SurgeDetector,
+    opening: opening::Opening,
+    outlier_detector: OutlierDetector,
+    has_report_change: bool,
     /// When [`Self::update_downloads`] is due.
     download_deadline: Option<Instant>,
     /// The descriptors for [`Self::release_descriptors`], each with the end of its download.
@@ -78,7 +83,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             literal_buffer: None,
             route_count: 0,
             random: SmallRng::seed_from_u64(seed),
-            surge_detector: SurgeDetector::new(now),
+            opening: opening::Opening::new(now),
+            outlier_detector: OutlierDetector::new(now),
+            has_report_change: false,
             download_deadline: None,
             ended_downloads: Vec::new(),
             sweep_time: now,
@@ -130,7 +137,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
 
     /// Moves the link's unanswered connections and its downloads to other links. The rest finish their queues.
     pub fn remove_link(&mut self, link_index: usize, now: Instant) {
-        self.links.remove(link_index);
+        self.opening
+            .record_departure(&self.links.remove(link_index), now);
         for index in self.find_connections(link_index) {
             self.connections[index].route = None;
             if self.connections[index].download.is_some() {
@@ -158,6 +166,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         input: &mut &[u8],
         now: Instant,
     ) -> Result<(), FrameError> {
+        self.has_report_change |= self.links[link_index].liveness > Liveness::Responsive;
         self.links[link_index].handle_input(now);
         let mut output = (self.literal_buffer.take()).unwrap_or_else(|| Box::new([0; _]));
         while let Some((id, mut frame)) = OriginFrame::decode(input)? {
@@ -172,6 +181,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.handle_frame(link_index, id, frame, now)?;
         }
         self.literal_buffer = Some(output);
+        let link = &self.links[link_index];
+        if link.candidate.evidence.needs_trial() && link.is_comparable() {
+            self.outlier_detector.request_trial(now);
+        }
         Ok(())
     }
 
@@ -192,16 +205,18 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             .any(|(_, link)| link.is_accepting() && !link.candidate.is_at_connection_limit)
     }
 
-    /// Returns the latency of a link's origin, if it is measured and can serve clients.
-    pub(super) fn get_link_latency(&self, link_index: usize) -> Option<Duration> {
+    /// Returns what is known of a link's origin, if it is measured and can serve clients.
+    pub(super) fn get_link_report(&self, link_index: usize) -> Option<OriginReport> {
         let link = &self.links[link_index];
-        let latency = link.candidate.get_latency()?;
-        (link.get_health() == LinkHealth::Accepting && link.candidate.has_content())
-            .then_some(latency)
+        link.get_usable_latency().map(|_| OriginReport {
+            candidate: link.candidate.clone(),
+            host_expiry: link.host_expiry.clone(),
+        })
     }
 
-    pub(super) fn get_host_expiry(&self, link_index: usize) -> &HostExpiry {
-        &self.links[link_index].host_expiry
+    /// Returns whether any [`Self::get_link_report`] may have changed since the last call.
+    pub(super) fn take_report_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_report_change)
     }
 
     /// Whether this worker lacks the CPU time for another connection.
@@ -239,18 +254,23 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             return self.handle_attach_reply(index, frame, now);
         }
         let Some(connection) = connection.filter(|connection| connection.route == route) else {
+            self.has_report_change |= id == LINK_ID;
             match frame {
                 OriginFrame::Status { accepting } => {
+                    self.opening.record_departure(&self.links[link_index], now);
                     self.links[link_index].handle_status(accepting);
                     self.download_deadline = Some(now);
                 }
                 OriginFrame::Pong(value) => {
                     let least_latency = (self.links.iter())
-                        .filter_map(|(index, _)| self.get_link_latency(index))
+                        .filter_map(|(_, link)| link.get_usable_latency())
                         .min();
                     self.links[link_index].handle_pong(value, least_latency, now);
                 }
-                OriginFrame::Load(load) => self.links[link_index].candidate.load = load,
+                OriginFrame::Load(load) => {
+                    let origin = &mut self.links[link_index].candidate;
+                    (origin.load, origin.evidence.disk_delay) = (load, load.disk_delay);
+                }
                 OriginFrame::Demand(demand) => {
                     let previous = self.links[link_index].candidate.demand.replace(demand);
                     if previous.is_none() {
@@ -386,44 +406,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             Ok(Some(InputEvent::Closed)) => self.close_connection(index, Outcome::Finished),
             Err(_) => self.close_connection(index, Outcome::ClientAborted),
         }
-    }
-
-    /// Opens the connection on one of the healthiest links. Returns false if no link has `min_health`.
-    fn open_route(
-        &mut self,
-        index: usize,
-        min_health: LinkHealth,
-        excluded_link: Option<usize>,
-        now: Instant,
-    ) -> bool {
-        let healths = (self.links.iter())
-            .filter(|&(link_index, _)| Some(link_index) != excluded_link)
-            .map(|(_, link)| link.get_health());
-        let prefix = ClientPrefix::new(self.connections[index].address.ip());
-        let health = healths.fold(min_health, LinkHealth::max);
-        let is_usable = |link_index, link: &Link| {
-            Some(link_index) != excluded_link
-                && link.get_health() == health
-                && link.backoff.allows_connection(prefix, now)
-        };
-        let needs_server_name =
-            (self.links.iter()).any(|(_, link)| link.host_expiry.has_expired_host());
-        let server_name = needs_server_name.then(|| self.connections[index].parse_server_name());
-        let server_name = server_name.flatten().unwrap_or_default();
-        let is_expired = |link: &Link| link.host_expiry.is_expired(&server_name);
-        let are_all_expired = (self.links.iter())
-            .all(|(link_index, link)| !is_usable(link_index, link) || is_expired(link));
-        let candidates = (self.links.iter_mut())
-            .filter(|(link_index, link)| {
-                is_usable(*link_index, link) && (are_all_expired || !is_expired(link))
-            })
-            .map(|(link_index, link)| (link_index, &mut link.candidate));
-        let is_surge = (self.surge_detector).detect_surge(self.connections.len(), now);
-        let Some(link_index) = choose_origin(candidates.collect(), is_surge) else {
-            return false;
-        };
-        let route = self.create_route(index, link_index);
-        self.connections[index].try_open_route(route, &mut self.links, now)
     }
 
     fn create_route(&mut self, index: usize, link_index: usize) -> Route {

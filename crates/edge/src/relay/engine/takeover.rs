@@ -11,7 +11,7 @@ use crate::{
     relay::{
         ClientSocket, ContentSource,
         balancing::{Rebalancer, choose_holder},
-        link::Liveness,
+        link::{Link, Liveness},
         selection::rank_origins,
     },
 };
@@ -134,11 +134,16 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             connection.download.as_mut()?.first_refusal_time = None;
         }
         let spare_time = (connection.get_queue_duration(now)).saturating_sub(MIN_QUEUE_DURATION);
-        let download = connection.download.as_mut()?;
         let link = (connection.route).map(|route| &self.links[route.link_index]);
+        let is_evacuated = link.is_some_and(|link| self.is_evacuated(link));
+        let connection = &mut self.connections[index];
+        let download = connection.download.as_mut()?;
         let cause = match link.map(|link| (link, link.liveness)) {
             // One lost packet can cause this state.
             Some((_, Liveness::Unresponsive)) if !spare_time.is_zero() => return None,
+            Some((_, Liveness::Responsive)) if is_evacuated && !download.has_all_records() => {
+                MoveCause::Slow
+            }
             Some((link, Liveness::Responsive)) if link.is_accepting() => {
                 let timeout = compute_timeout(link.candidate.get_latency(), download.attempt_count);
                 let deadline = connection.progress_time + timeout;
@@ -174,7 +179,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             MoveCause::Unreachable => f64::INFINITY,
             MoveCause::NotAccepting | MoveCause::Imbalance => 1.0,
             // Each move would put the download at the end of another overloaded origin's queue.
-            MoveCause::Late => OriginDemand::SPILL_LIMIT,
+            MoveCause::Late | MoveCause::Slow => OriginDemand::SPILL_LIMIT,
         };
         holders.retain(|(link_index, demand)| {
             (connection.route).is_none_or(|route| route.link_index != *link_index)
@@ -238,9 +243,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Returns the index and demand of each link that can take a download.
     fn iter_holders(&self) -> impl Iterator<Item = (usize, OriginDemand)> {
         let links = (self.links.iter()).filter(|(_, link)| link.is_accepting());
-        let has_any_content = links.clone().any(|(_, link)| link.candidate.has_content());
+        let get_fitness = |link: &Link| (link.candidate.has_content(), !self.is_evacuated(link));
+        let best_fitness = links.clone().map(|(_, link)| get_fitness(link)).max();
         links
-            .filter(move |(_, link)| link.candidate.has_content() == has_any_content)
+            .filter(move |(_, link)| Some(get_fitness(link)) == best_fitness)
             .filter_map(|(link_index, link)| Some((link_index, link.candidate.demand?)))
     }
 }

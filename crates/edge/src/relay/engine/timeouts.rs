@@ -33,6 +33,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Keeps a link that has been replaced until its connections have ended.
     pub fn retire_link(&mut self, link_index: usize) {
         self.links[link_index].retire();
+        self.has_report_change = true;
     }
 
     /// Returns the time by which [`Self::handle_timeouts`] must be called.
@@ -45,6 +46,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             .chain(links.filter_map(|link| link.get_flush_time()))
             .chain(needs_sweep.then_some(self.sweep_time))
             .chain(self.download_deadline)
+            .chain(self.opening.retry_time)
+            .chain(self.outlier_detector.get_deadline())
             .chain(self.deferral.get_deadline())
             .min()
     }
@@ -57,13 +60,22 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.sweep_time = now + SWEEP_INTERVAL;
         }
         self.send_timestamps(now);
+        let mut has_new_suspect = false;
         for (_, link) in &mut self.links {
             link.update_deferred_output(now);
             if link.get_deadline(&self.config) <= now {
                 link.handle_timeout(now);
                 needs_sweep |= link.liveness > Liveness::Responsive;
+                has_new_suspect |= link.liveness == Liveness::Unresponsive;
             }
         }
+        self.has_report_change |= needs_sweep;
+        // An idle link may have failed too, long before its next ping.
+        if has_new_suspect {
+            (self.links.iter_mut()).for_each(|(_, link)| link.probe_liveness(now));
+        }
+        self.open_waiting_connections(now);
+        self.detect_outliers(now);
         if needs_sweep {
             self.sweep_connections(now);
         }
@@ -72,6 +84,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         if is_periodic_sweep {
             self.balance_downloads(now);
+            self.drain_connections();
             self.release_descriptors(now);
         }
         self.links.iter().find_map(|(link_index, link)| {

@@ -142,6 +142,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
         Reply {
             latest_requests: None,
             disk_fault: None,
+            edge_claims: Default::default(),
             storage: Default::default(),
             standing: Default::default(),
             slow_origins: Default::default(),

@@ -419,6 +419,7 @@ impl Engine {
     fn send_status(&mut self, index: LinkIndex) {
         let accepting = self.has_quorum && !self.environment.is_draining;
         self.links[index].announce_load(self.load, &self.environment.handle);
+        self.links[index].announce_host_expiry(&self.environment.certificates);
         let peer = &mut self.links[index].peer;
         peer.is_draining |= self.environment.is_draining;
         peer.output.push(
@@ -584,8 +585,10 @@ impl Engine {
         }
         self.environment.response_counts.flush();
         self.environment.log.flush();
-        let changed_links = (self.links.iter_mut())
-            .filter_map(|(index, link)| link.announce_capacity().then_some(index));
+        let host_expiry = self.environment.certificates.get_host_expiry();
+        let changed_links = self.links.iter_mut().filter_map(|(index, link)| {
+            (link.announce_changes(self.load, &self.environment, &host_expiry)).then_some(index)
+        });
         for index in Vec::from_iter(changed_links) {
             self.mark_dirty(index);
         }

@@ -1,0 +1,113 @@
+//! Takes open connections off origins that are slow or overloaded, while others are not.
+//!
+//! Only its origin can end a connection cleanly, so the edge asks it to, and the client's next
+//! connection is placed anew. Downloads move instead (takeover.rs).
+
+use std::time::Instant;
+
+use rand::RngExt;
+use splitkey_link::frame::{EdgeFrame, OriginLoad};
+
+use super::Engine;
+use crate::metrics;
+use crate::relay::{
+    ClientSocket, ContentSource, connection::Phase, link::Link, selection::is_equally_near,
+};
+
+/// The part of an overloaded origin's connections that is drained in a second.
+const OVERLOAD_DRAIN_RATIO: f64 = 0.25;
+
+impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
+    /// Advances the trial that is due, if any.
+    pub(super) fn detect_outliers(&mut self, now: Instant) {
+        if self
+            .outlier_detector
+            .get_deadline()
+            .is_none_or(|time| now < time)
+        {
+            return;
+        }
+        let (mut evidence, mut confirmed_indexes) = (Vec::new(), Vec::new());
+        for (index, link) in &mut self.links {
+            let is_comparable = link.is_comparable();
+            let link_evidence = &mut link.candidate.evidence;
+            link_evidence.verdict.take_if(|_| !is_comparable);
+            confirmed_indexes.extend(link_evidence.is_confirmed_outlier().then_some(index));
+            evidence.extend(is_comparable.then_some(link_evidence));
+        }
+        let needs_pings = self.outlier_detector.advance_trial(&mut evidence, now);
+        let mut has_new_outlier = false;
+        for (index, link) in &mut self.links {
+            if needs_pings {
+                link.sample_delay(now);
+            }
+            let origin = &link.candidate;
+            if origin.evidence.is_confirmed_outlier() && !confirmed_indexes.contains(&index) {
+                (metrics::SLOW_VERDICTS.with_label_values(&[&*origin.origin.name])).inc();
+                has_new_outlier = true;
+            }
+        }
+        self.has_report_change = true;
+        if has_new_outlier {
+            self.download_deadline = Some(now);
+            self.drain_connections();
+        }
+    }
+
+    /// Call it once a second.
+    pub(super) fn drain_connections(&mut self) {
+        let ratios = (self.links.iter())
+            .filter_map(|(index, link)| Some((index, self.get_drain_ratio(link)?)));
+        for (link_index, ratio) in Vec::from_iter(ratios) {
+            for index in self.find_connections(link_index) {
+                let connection = &self.connections[index];
+                if let (Phase::Relaying, Some(route), None) =
+                    (&connection.phase, connection.route, &connection.download)
+                    && self.random.random_bool(ratio)
+                {
+                    self.links[link_index].send(route.id, EdgeFrame::DrainConnection);
+                }
+            }
+        }
+    }
+
+    /// Whether `link` is a confirmed outlier, and an origin with room is nearer for that.
+    pub(super) fn is_evacuated(&self, link: &Link) -> bool {
+        link.candidate.evidence.is_confirmed_outlier()
+            && self.iter_spare_links().any(|other| {
+                (link
+                    .candidate
+                    .get_latency()
+                    .zip(other.candidate.get_latency()))
+                .is_some_and(|(latency, other_latency)| !is_equally_near(latency, other_latency))
+            })
+    }
+
+    fn get_drain_ratio(&self, link: &Link) -> Option<f64> {
+        let origin = &link.candidate;
+        if !(origin.load.is_extended && link.has_connections && link.is_accepting()) {
+            return None;
+        } else if self.is_evacuated(link) {
+            return Some(1.0);
+        }
+        let (utilization, latency) = (origin.get_utilization()?, origin.get_latency()?);
+        let has_room = |other: &Link| {
+            (other.candidate.get_utilization()).is_some_and(|other| other < utilization / 2.0)
+                && (other.candidate.get_latency())
+                    .is_some_and(|other| is_equally_near(other, latency))
+        };
+        (origin.load.share < OriginLoad::FULL_SHARE && self.iter_spare_links().any(has_room))
+            .then_some(OVERLOAD_DRAIN_RATIO)
+    }
+
+    /// Returns the links that would take a drained client's next connection.
+    fn iter_spare_links(&self) -> impl Iterator<Item = &Link> {
+        self.links.iter().map(|(_, link)| link).filter(|link| {
+            let origin = &link.candidate;
+            link.is_accepting()
+                && origin.has_content()
+                && !origin.is_full()
+                && origin.load.share == OriginLoad::FULL_SHARE
+        })
+    }
+}
