@@ -14,6 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use splitkey_catalog::Catalog;
 use splitkey_link::frame::OriginLoad;
 
+use super::disk_delay::DiskDelaySampler;
 use crate::{admission::TagDemand, config::OriginConfig, metrics::METRICS};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,6 +28,8 @@ const UTILIZATION_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A single thread counts with this part of its utilization, so that an origin uses its other threads
 /// before edges use other origins.
 const THREAD_WEIGHT: f64 = 2.0 / 3.0;
+/// A disk with this delay counts as fully used, so load spreads from a busy disk before edges call it slow.
+const SATURATED_DISK_DELAY: Duration = Duration::from_millis(100);
 
 static DEMAND_CORES: LazyLock<Gauge> = LazyLock::new(|| {
     create_gauge(
@@ -81,6 +84,7 @@ pub struct LoadConfig {
     concentrates_load: bool,
     catalog: Catalog,
     origin_name: String,
+    pub(super) disk_delay: DiskDelaySampler,
 }
 
 impl LoadConfig {
@@ -108,6 +112,7 @@ impl LoadConfig {
             concentrates_load: config.concentrate_load,
             catalog,
             origin_name,
+            disk_delay: DiskDelaySampler::default(),
         }
     }
 
@@ -177,6 +182,7 @@ impl LoadSampler {
         });
         let limit_utilization = connection_utilization.max(uplink).max(handshakes);
         let share = self.controller.update_share(limit_utilization.max(thread));
+        let disk_delay = OriginLoad::round_disk_delay(self.config.disk_delay.get_delay(now));
         let decay = (-elapsed.div_duration_f64(UTILIZATION_HALF_LIFE)).exp2();
         // The process's time includes bursts of optional work, so only its mean counts.
         self.process_utilization = self.process_utilization * decay + process * (1.0 - decay);
@@ -188,6 +194,7 @@ impl LoadSampler {
             self.process_utilization,
             THREAD_WEIGHT * thread,
             has_refused.into(),
+            disk_delay.div_duration_f64(SATURATED_DISK_DELAY),
         ]
         .into_iter()
         .fold(self.announced_utilization * decay, f64::max)
@@ -203,7 +210,7 @@ impl LoadSampler {
                 .then(|| OriginLoad::encode_utilization(self.announced_utilization)),
             is_learner: self.config.is_learner(),
             is_extended: true,
-            disk_delay: Duration::ZERO,
+            disk_delay,
         })
     }
 }

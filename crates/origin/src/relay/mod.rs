@@ -1,6 +1,7 @@
 //! The origin's end of the relay links: shards that each own their links and connections, and the
 //! worker threads that run them.
 
+mod disk_delay;
 mod engine;
 mod epoch;
 mod link;
@@ -96,6 +97,7 @@ pub(crate) fn start(
     input_interval: Duration,
 ) -> anyhow::Result<Relay> {
     anyhow::ensure!(worker_count > 0, "worker_count must be at least 1");
+    (load_config.disk_delay).start_probes(dependencies.store.clone())?;
     let pollers = (0..worker_count).map(|_| Poller::create());
     let pollers = pollers.collect::<Result<Vec<_>, _>>()?;
     let wakers = Arc::<[_]>::from_iter(pollers.iter().map(Poller::get_waker));
