@@ -36,7 +36,7 @@ async def measure_longest_download(cluster, origin, files):
     return max(await asyncio.gather(*downloads))
 
 
-@pytest.mark.bug("U7", xfail=True, strict=False)
+@pytest.mark.bug("U7")
 def test_restart_stalls_fill():
     with Cluster(origin_count=3) as cluster:
         durations = []

@@ -5,10 +5,11 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use splitkey_link::{
     Credentials, Role,
     fill::{
@@ -17,7 +18,10 @@ use splitkey_link::{
     },
 };
 
-use super::route::{Node, View};
+use super::{
+    health::{Fault, Health},
+    route::{Node, View},
+};
 
 const MAX_BULK_CONNECTION_COUNT: usize = 4;
 /// With Linux's default `tcp_wmem`, a connection carries less than 4 MiB per round trip.
@@ -88,10 +92,20 @@ impl Drop for Reservation {
 }
 
 impl Clients {
-    pub fn new(credentials: &Credentials) -> Self {
+    pub fn new(credentials: &Credentials, health: &Arc<Mutex<Health>>) -> Self {
+        let create_client = || {
+            let health = health.clone();
+            // An origin that restarts in place closes its connections, and leaves new ones in its
+            // backlog for seconds.
+            Client::with_loss_handler(credentials.clone(), move |endpoint, role| {
+                if role == Role::Origin {
+                    (health.lock()).record_fault(endpoint, Fault::Unreachable, Instant::now());
+                }
+            })
+        };
         Self {
-            small: Client::new(credentials.clone()),
-            bulk: std::array::from_fn(|_| Client::new(credentials.clone())),
+            small: create_client(),
+            bulk: std::array::from_fn(|_| create_client()),
         }
     }
 

@@ -103,7 +103,7 @@ struct Inner {
     region: String,
     membership: Mutex<Membership>,
     distances: OriginDistances,
-    health: Mutex<Health>,
+    health: Arc<Mutex<Health>>,
     clients: Clients,
     holders: quick_cache::sync::Cache<BlobHash, RendezvousSeed>,
     runtime: tokio::runtime::Handle,
@@ -174,7 +174,8 @@ impl Upstream {
                 "key `fill.nearest_site_limit` has no effect and should be removed: files of any size are filled through the nearest origins"
             );
         }
-        let clients = Clients::new(credentials);
+        let health = Arc::default();
+        let clients = Clients::new(credentials, &health);
         let (locality_sender, locality) = watch::channel(Locality::new());
         let distances = OriginDistances::default();
         spawn_supervised(locality::measure_origins(
@@ -194,7 +195,7 @@ impl Upstream {
                 view: None,
             }),
             distances,
-            health: Mutex::default(),
+            health,
             clients,
             holders: quick_cache::sync::Cache::new(HOLDER_COUNT),
             runtime: tokio::runtime::Handle::current(),

@@ -51,7 +51,10 @@ struct Pool {
     connections: Mutex<FxHashMap<Role, HashMap<Endpoint, Commands>>>,
     next_request_id: AtomicU32,
     credentials: Credentials,
+    report_loss: Box<LossHandler>,
 }
+
+type LossHandler = dyn Fn(&Endpoint, Role) + Send + Sync;
 
 /// Dropping it cancels the request.
 struct OpenRequest {
@@ -74,7 +77,16 @@ impl Drop for OpenRequest {
 
 impl Client {
     pub fn new(credentials: Credentials) -> Self {
+        Self::with_loss_handler(credentials, |_, _| {})
+    }
+
+    /// Calls `report_loss` when an established connection fails or its peer closes it.
+    pub fn with_loss_handler(
+        credentials: Credentials,
+        report_loss: impl Fn(&Endpoint, Role) + Send + Sync + 'static,
+    ) -> Self {
         Self(Arc::new(Pool {
+            report_loss: Box::new(report_loss),
             connections: Mutex::default(),
             next_request_id: 0.into(),
             credentials,
@@ -160,6 +172,9 @@ impl Client {
             };
             tracing::debug!(peer = %endpoint, %error, "fill connection closed");
             if let Some(pool) = pool.upgrade() {
+                if let Error::Transport(_) = error {
+                    (pool.report_loss)(&endpoint, role);
+                }
                 (pool.connections.lock().entry(role).or_default()).remove(&endpoint);
             }
             let unsent = std::iter::from_fn(|| commands.try_recv().ok());
