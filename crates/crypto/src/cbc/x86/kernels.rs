@@ -172,13 +172,17 @@ pub unsafe fn encrypt_vaes<const GROUP_COUNT: usize>(
             for (group, lines) in lines.iter_mut().enumerate() {
                 for (index, line) in lines.iter_mut().enumerate() {
                     let input = inputs[4 * group + index].wrapping_add($offset);
-                    _mm_prefetch::<_MM_HINT_T0>(input.wrapping_add(192).cast());
                     // SAFETY: the mask selects only bytes below `length`.
                     *line = unsafe { _mm512_maskz_loadu_epi64(mask, input.cast()) };
                 }
                 *lines = transpose_blocks(*lines);
             }
             seq_macro::seq!(INDEX in 0..4 {
+                // Prefetches that wait for a fill buffer overlap the rounds if they are spread out.
+                for lane in (4 * INDEX..4 * GROUP_COUNT).take(4) {
+                    _mm_prefetch::<_MM_HINT_T1>(inputs[lane].wrapping_add($offset + 512).cast());
+                    _mm_prefetch::<_MM_HINT_T0>(outputs[lane].wrapping_add($offset + 192).cast());
+                }
                 if INDEX < $block_count {
                     encrypt_block::<GROUP_COUNT, INDEX>(black_box(keys), &mut chains, &mut lines);
                 }
