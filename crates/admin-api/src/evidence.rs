@@ -107,6 +107,8 @@ pub enum DnsState {
     NoUsableOrigin,
     ProbeFailed,
     CutsDownloads,
+    /// Only the status has it. A DNS server sends `Saturated`, which release 0.4.0 can decode.
+    Slow,
 }
 
 /// How a response ended. An origin never knows that the client received it.

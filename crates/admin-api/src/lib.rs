@@ -19,6 +19,7 @@ pub mod report;
 pub mod roster;
 pub mod rules;
 pub mod settings;
+pub mod slow_edges;
 pub mod status;
 pub mod storage;
 pub mod summary;

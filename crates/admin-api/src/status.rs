@@ -29,6 +29,7 @@ use crate::{
     problems::{Problem, ProblemKind, Severity, find_edge_problem, list_problems},
     report::{EdgeStatistics, GetReport, OriginReport},
     roster::{Roster, UnconnectedEdge, fetch_roster},
+    slow_edges::{EdgeCondition, GetEdgeConditions},
     storage::{ArchiveAge, DiskStatus, GetStorage, StorageReport},
 };
 
@@ -243,6 +244,7 @@ pub struct EdgeStatus {
     pub version: Option<String>,
     /// `None` if no DNS server reports on the edge.
     pub dns_state: Option<DnsState>,
+    pub condition: EdgeCondition,
     /// Whether the edge must be assumed to cut downloads.
     pub cuts_downloads: bool,
     /// The origins' evidence of the last minute, which aborting clients can cause too.
@@ -283,6 +285,7 @@ pub struct Reply {
     pub edge_claims: BTreeMap<String, SlowOrigins>,
     /// `None` if the origin is unreachable or runs release 0.4.0.
     pub storage: Option<StorageReport>,
+    pub edge_conditions: BTreeMap<String, EdgeCondition>,
 }
 
 /// Asks `origins`, and any further members that they name, for their reports.
@@ -299,6 +302,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             disk_fault,
             standing,
             storage,
+            edge_conditions,
             slow_origins,
             edge_claims,
         ) = tokio::join!(
@@ -316,6 +320,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 client.invoke(GetClusterStanding, &origin, &())
             ),
             timeout(REPORT_TIMEOUT, client.invoke(GetStorage, &origin, &())),
+            timeout(
+                REPORT_TIMEOUT,
+                client.invoke(GetEdgeConditions, &origin, &())
+            ),
             timeout(
                 REPORT_TIMEOUT,
                 splitkey_catalog::admin::list_slow_origins(client, &origin)
@@ -341,6 +349,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             slow_origins: slow_origins.ok().and_then(Result::ok).unwrap_or_default(),
             edge_claims: edge_claims.ok().and_then(Result::ok).unwrap_or_default(),
             storage: storage.ok().and_then(Result::ok),
+            edge_conditions: edge_conditions
+                .ok()
+                .and_then(Result::ok)
+                .unwrap_or_default(),
             history: history.ok().and_then(Result::ok).unwrap_or_default(),
         }
     };
@@ -406,6 +418,9 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
             statistics: statistics.get(name).map_or(&[], Vec::as_slice),
             evidence: evidence.get(name).unwrap_or(&no_evidence),
             refusals: refusals.get(name).copied().unwrap_or_default(),
+            condition: (replies.iter())
+                .filter_map(|reply| reply.edge_conditions.get(*name))
+                .max_by_key(|condition| (condition.is_excluded, condition.slow_cause.is_some())),
             disks: (replies.iter())
                 .find_map(|reply| reply.storage.as_ref()?.edge_disks.get(*name))
                 .map_or(&[], Vec::as_slice),
@@ -603,6 +618,7 @@ struct EdgeSources<'a> {
     statistics: &'a [&'a EdgeStatistics],
     evidence: &'a EdgeEvidence,
     refusals: EdgeRefusals,
+    condition: Option<&'a EdgeCondition>,
     disks: &'a [DiskStatus],
 }
 
@@ -658,12 +674,17 @@ fn describe_edge(sources: &EdgeSources, time: SystemTime, is_fleet_unknown: bool
     let cut_finding = evidence.cuts.find_cuts();
     // A DNS server tests the edge when there is a finding, and its result overrides that of few networks.
     let is_untested = matches!(evidence.dns_state, None | Some(DnsState::Unverified));
+    let condition = sources.condition.cloned().unwrap_or_default();
     EdgeStatus {
         down_since: (!edge.is_live && !is_fleet_unknown)
             .then(|| time - Duration::from_secs_f64(edge.heartbeat_age_seconds)),
         recent_refusals: sources.refusals,
         version: evidence.version.clone(),
-        dns_state: evidence.dns_state,
+        dns_state: match evidence.dns_state {
+            Some(DnsState::Saturated) if condition.is_excluded => Some(DnsState::Slow),
+            state => state,
+        },
+        condition,
         cuts_downloads: evidence.dns_state == Some(DnsState::CutsDownloads)
             || cut_finding.is_some_and(|finding| is_untested || finding.is_widespread()),
         cut_finding,

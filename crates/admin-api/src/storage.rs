@@ -76,6 +76,14 @@ impl DiskStatus {
     }
 }
 
+/// Returns the [`DiskStatus::name`] of an edge's disk.
+pub fn format_cache_disk_name(index: usize) -> String {
+    match index {
+        0 => "cache".into(),
+        _ => format!("extra-{index}"),
+    }
+}
+
 /// Shows the disk `name`.
 pub(crate) fn create_disk_cell(disks: &[DiskStatus], name: &str) -> Cell {
     let disk = disks.iter().find(|disk| disk.name == name);

@@ -334,6 +334,7 @@ impl EdgeStatus {
             DnsState::InDns | DnsState::Unverified => "in",
             DnsState::Draining => "out: draining",
             DnsState::Saturated => "out: saturated",
+            DnsState::Slow => "out: slow",
             DnsState::NoUsableOrigin => "out: no origin",
             DnsState::ProbeFailed => "out: probe failed",
             DnsState::CutsDownloads => "out: cuts downloads",

@@ -115,6 +115,7 @@ impl EvidenceExchange {
     }
 
     /// Clients choose the file, so a failure counts only before and after another edge delivers it.
+    /// The same holds for slowness, which the first download may owe to a fill from a slow peer.
     async fn compare_downloads(&self, test: &Test) -> TestResult {
         let (address, control_address) = self.state.table.load().select_test_addresses(&test.edge);
         let settings = self.state.settings.load_full();
@@ -124,9 +125,20 @@ impl EvidenceExchange {
         };
         match download(address).await {
             TestResult::Failed(_) => match download(control_address).await {
-                TestResult::Passed => download(address).await,
+                TestResult::Passed | TestResult::Slow(_) => match download(address).await {
+                    TestResult::Slow(_) => TestResult::Passed,
+                    result => result,
+                },
                 _ => TestResult::Inconclusive,
             },
+            TestResult::Slow(_) => {
+                if let TestResult::Passed = download(control_address).await
+                    && let result @ TestResult::Slow(_) = download(address).await
+                {
+                    return result;
+                }
+                TestResult::Passed
+            }
             result => result,
         }
     }

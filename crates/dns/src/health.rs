@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use crate::latency::ProbeLatency;
+
 /// Consecutive good probes before an address that failed is used again.
 const PROBES_AFTER_FAILURE: u32 = 2;
 /// Keeps out an edge that corrupts only some responses.
@@ -24,6 +26,7 @@ pub(crate) enum ProbeError {
 #[derive(Clone, Default)]
 pub(crate) struct Health {
     pub last_success_time: Option<Instant>,
+    pub latency: ProbeLatency,
     /// The latest failure, until the address is healthy again.
     pub error: Option<String>,
     /// The address is not healthy, and its latest failure was a refusal outside a quarantine.

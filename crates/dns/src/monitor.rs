@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -28,6 +28,7 @@ use crate::{
     health::Health,
     selection::{Candidate, EdgeTable},
     server::SteeringState,
+    slow_edges::{Observation, SlowEdgeExchange},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +38,9 @@ const REPLY_LIFETIME: Duration = POLL_INTERVAL.saturating_add(POLL_TIMEOUT);
 const FRESH_HEARTBEAT_SECONDS: f64 = 3.0;
 /// Within this time, a crash of the origins shows as their silence, and their return in the probes.
 const REPORT_DELAY: Duration = Duration::from_secs(8);
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Replaces it after a slow probe, until further ones have decided.
+pub(crate) const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
 const TABLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A restarted origin lists few edges at first, so an edge is dropped only when the replies omit it
 /// for this many table intervals.
@@ -46,6 +49,7 @@ const MAX_OMISSION_COUNT: u32 = 100;
 pub(crate) struct Monitor {
     state: Arc<SteeringState>,
     exchange: Arc<EvidenceExchange>,
+    slow_edges: Arc<SlowEdgeExchange>,
     origin_addresses: AddressCache,
     /// By the origin's name.
     replies: Mutex<BTreeMap<String, Reply>>,
@@ -90,6 +94,7 @@ impl Monitor {
         let monitor = Self {
             exchange: EvidenceExchange::new(state.clone(), client.clone()),
             state,
+            slow_edges: Arc::default(),
             origin_addresses: AddressCache::default(),
             replies: Mutex::default(),
             targets: Mutex::default(),
@@ -114,7 +119,8 @@ impl Monitor {
             let follow_origin = async |origin| {
                 tokio::join!(
                     follow_revocations(client, origin),
-                    self.poll_origin(client, origin)
+                    self.poll_origin(client, origin),
+                    self.slow_edges.follow_origin(client, origin)
                 )
             };
             tokio::select! {
@@ -257,6 +263,7 @@ impl Monitor {
                     let health = Arc::default();
                     let task = splitkey_link::spawn_supervised(run_probes(
                         self.state.clone(),
+                        self.slow_edges.clone(),
                         edge.name.clone(),
                         address,
                         Arc::clone(&health),
@@ -272,6 +279,20 @@ impl Monitor {
                 target.omission_count = 0;
             }
         }
+    }
+
+    fn update_slow_findings(&self) {
+        let (targets, verdicts) = (self.targets.lock(), self.exchange.verdicts.lock());
+        let observations = targets.values().filter_map(|Target { edge, health, .. }| {
+            let health = health.lock();
+            (health.is_healthy() && !edge.load.is_draining).then(|| Observation {
+                edge_name: &edge.name,
+                region: &edge.region,
+                is_suspect: health.latency.is_suspect(),
+                finding: (health.latency.get_finding()).or(verdicts.get_slow_finding(&edge.name)),
+            })
+        });
+        self.slow_edges.update_findings(observations.collect());
     }
 
     async fn publish_tables(&self, client: &rpc::Client) {
@@ -304,6 +325,8 @@ impl Monitor {
             edges.retain(|edge| !is_revoked(&edge.name));
             self.update_targets(edges, &origin_addresses);
             (self.targets.lock()).retain(|(name, _), _| !is_revoked(name));
+            self.update_slow_findings();
+            let slow_names = self.slow_edges.list_excluded_names();
             let candidates = self
                 .targets
                 .lock()
@@ -324,6 +347,7 @@ impl Monitor {
                     }
                     let weight = weights.get_weight(&edge.name);
                     Candidate::new(&edge, weight, *address, &health, verdict, is_refused)
+                        .with_slowness(slow_names.contains(&edge.name))
                 })
                 .collect();
             self.state.table.store(Arc::new(EdgeTable::new(candidates)));
@@ -334,14 +358,23 @@ impl Monitor {
 
 async fn run_probes(
     state: Arc<SteeringState>,
+    slow_edges: Arc<SlowEdgeExchange>,
     edge: String,
     address: SocketAddr,
     health: Arc<Mutex<Health>>,
 ) {
     loop {
+        let start_time = Instant::now();
         let result = state.settings.load_full().prober.probe_edge(address).await;
+        let mut interval = PROBE_INTERVAL;
         {
             let mut health = health.lock();
+            if result.is_ok() {
+                (health.latency).record_probe(start_time.elapsed(), Instant::now());
+                if health.latency.is_undecided() && !slow_edges.has_common_cause.load(Relaxed) {
+                    interval = CONFIRMATION_INTERVAL;
+                }
+            }
             let had_error = health.error.is_some();
             health.record_probe(result, Instant::now());
             match &health.error {
@@ -353,6 +386,6 @@ async fn run_probes(
             }
         }
         // Jitter spreads the fleet's handshakes over the interval.
-        sleep(PROBE_INTERVAL.mul_f64(rand::random_range(0.75..1.25))).await;
+        sleep(interval.mul_f64(rand::random_range(0.75..1.25))).await;
     }
 }

@@ -21,7 +21,10 @@ use openssl::{
     x509::{X509, store::X509StoreBuilder},
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use splitkey_admin_api::evidence::{PROBE_FIELD, ProbeToken};
+use splitkey_admin_api::{
+    evidence::{PROBE_FIELD, ProbeToken},
+    slow_edges::SlowCause,
+};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_openssl::SslStream;
 
@@ -38,6 +41,11 @@ const MAX_BODY_LENGTH: u64 = 256 << 10;
 /// A test download that takes longer is inconclusive, unless it has stalled.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A test's body is slow if it takes longer than the sum of this time, its length at that rate, and
+/// one round trip for each such window, which is what TCP keeps in flight at 0.3% loss.
+const TEST_MARGIN: Duration = Duration::from_millis(500);
+const MIN_TEST_BYTES_PER_SECOND: f64 = 1.25e6;
+const MIN_WINDOW_LENGTH: f64 = 32e3;
 const SPLIT_CIPHERS: &str = "ECDHE-ECDSA-AES128-SHA256:ECDHE-RSA-AES128-SHA256";
 /// A sample's path is as a client sent it. An HTTP client would cut it at `#`, or refuse other characters
 /// that an origin accepts, and so test another file or none. Escaped, it decodes to the same path.
@@ -55,8 +63,10 @@ struct Download<'a> {
     host: &'a str,
     path: &'a str,
     max_length: u64,
-    is_connected: bool,
+    /// The duration of the TCP handshake.
+    round_trip: Option<Duration>,
     status: Option<StatusCode>,
+    body_duration: Duration,
     received_length: u64,
 }
 
@@ -66,10 +76,21 @@ impl<'a> Download<'a> {
             host,
             path,
             max_length,
-            is_connected: false,
+            round_trip: None,
             status: None,
+            body_duration: Duration::ZERO,
             received_length: 0,
         }
+    }
+
+    fn detect_slowness(&self) -> Option<SlowCause> {
+        let length = self.received_length as f64;
+        let max_duration = TEST_MARGIN
+            + Duration::from_secs_f64(length / MIN_TEST_BYTES_PER_SECOND)
+            + self.round_trip?.mul_f64(length / MIN_WINDOW_LENGTH);
+        (self.body_duration > max_duration).then(|| SlowCause::TestDownload {
+            bytes_per_second: (length / self.body_duration.as_secs_f64()) as u32,
+        })
     }
 }
 
@@ -117,7 +138,7 @@ impl Prober {
             .with_context(|| format!("no complete response within {PROBE_TIMEOUT:?}"))
             .flatten()
             .map_err(|error| match classify_error(error) {
-                ProbeError::Unavailable(error) if !download.is_connected => {
+                ProbeError::Unavailable(error) if download.round_trip.is_none() => {
                     ProbeError::Unreachable(error, start_time)
                 }
                 error => error,
@@ -146,7 +167,9 @@ impl Prober {
             ..
         } = download;
         match (status, result) {
-            (Some(StatusCode::OK), Ok(Ok(_))) => TestResult::Passed,
+            (Some(StatusCode::OK), Ok(Ok(_))) => {
+                (download.detect_slowness()).map_or(TestResult::Passed, TestResult::Slow)
+            }
             (Some(StatusCode::OK), Ok(Err(error))) => {
                 TestResult::Failed(format!("after {received_length} bytes: {error:#}"))
             }
@@ -159,8 +182,9 @@ impl Prober {
         address: SocketAddr,
         download: &mut Download<'_>,
     ) -> anyhow::Result<StatusCode> {
+        let start_time = Instant::now();
         let socket = TcpStream::connect(address).await?;
-        download.is_connected = true;
+        download.round_trip = Some(start_time.elapsed());
         socket.set_nodelay(true)?;
         let mut stream = SslStream::new(
             self.connector.configure()?.into_ssl(&self.hostname)?,
@@ -182,12 +206,14 @@ impl Prober {
         let exchange = async move {
             let mut response = sender.send_request(request.body(Body::empty())?).await?;
             download.status = Some(response.status());
+            let head_time = Instant::now();
             while download.received_length < download.max_length
                 && let Some(frame) = (timeout(STALL_TIMEOUT, response.frame()).await)
                     .with_context(|| format!("no data for {STALL_TIMEOUT:?}"))?
             {
                 download.received_length += frame?.data_ref().map_or(0, |data| data.len() as u64);
             }
+            download.body_duration = head_time.elapsed();
             Ok(response.status())
         };
         // A body reports some errors without their cause, which the connection's result has.

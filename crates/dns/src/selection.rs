@@ -34,6 +34,8 @@ pub(crate) struct Candidate {
     /// False while probes get 503.
     has_usable_origin: bool,
     saturated: bool,
+    /// An origin has excluded the edge as slow.
+    slow: bool,
     draining: bool,
     cuts_downloads: bool,
     error: Option<String>,
@@ -79,6 +81,7 @@ impl Candidate {
             healthy: health.is_healthy(),
             has_usable_origin: health.has_usable_origin(),
             saturated,
+            slow: false,
             draining: edge.load.is_draining,
             cuts_downloads: exclusion.is_some(),
             error: exclusion.or_else(|| health.error.clone()),
@@ -90,6 +93,10 @@ impl Candidate {
             is_quarantined: health.is_quarantined(),
             last_success_time: health.last_success_time,
         }
+    }
+
+    pub fn with_slowness(self, slow: bool) -> Self {
+        Self { slow, ..self }
     }
 
     fn is_serving(&self) -> bool {
@@ -159,7 +166,7 @@ impl EdgeTable {
             &|edge| {
                 is_fleet_overloaded && (edge.is_serving() || edge.is_refusing) && !edge.draining
             },
-            &|edge| edge.is_serving() && !edge.draining && !edge.saturated,
+            &|edge| edge.is_serving() && !edge.draining && !edge.saturated && !edge.slow,
             &|edge| edge.is_serving() && !edge.draining,
             &|edge| edge.is_serving(),
             &|edge| serving_count == 0 && edge.healthy,
@@ -314,6 +321,7 @@ mod tests {
                 healthy: true,
                 has_usable_origin: true,
                 saturated: false,
+                slow: false,
                 draining: false,
                 cuts_downloads: false,
                 error: None,

@@ -9,7 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_admin_api::cuts::{CutEvidence, CutFinding, SampleFile};
+use splitkey_admin_api::{
+    cuts::{CutEvidence, CutFinding, SampleFile},
+    slow_edges::SlowCause,
+};
 
 /// The least time between two tests of one edge, unless a finding is new.
 const TEST_INTERVAL: Duration = Duration::from_secs(30);
@@ -47,6 +50,8 @@ impl Test {
 
 pub(crate) enum TestResult {
     Passed,
+    /// The body was complete, but took too long for the edge's distance.
+    Slow(SlowCause),
     /// The body ended early or stalled.
     Failed(String),
     /// There was no 200 response, or no other edge could deliver the file either.
@@ -73,6 +78,8 @@ struct EdgeState {
     is_inconclusive: bool,
     /// The test that failed, which is repeated, with its error and time.
     failure: Option<(Test, String, Instant)>,
+    /// The last test, if it was slow. It is repeated too.
+    slow_test: Option<(Test, SlowCause)>,
     /// Whether `failure` counts against the limit of exclusions.
     is_excluded: bool,
     /// When a finding was last widespread. A passed test does not refute it.
@@ -86,6 +93,9 @@ impl EdgeState {
                 is_urgent: true,
                 ..test.clone()
             });
+        }
+        if let Some((test, _)) = &self.slow_test {
+            return Some(test.clone());
         }
         let file = self.sample_file.clone()?;
         let threshold = self.finding.map_or(0, |finding| finding.max_threshold);
@@ -149,14 +159,16 @@ impl Verdicts {
     pub fn start_test(&mut self, now: Instant) -> Option<Test> {
         let due_edges = self.edges.iter_mut().filter(|(_, edge)| {
             !edge.is_testing
-                && (edge.sample_file.is_some() || edge.failure.is_some())
+                && (edge.sample_file.is_some()
+                    || edge.failure.is_some()
+                    || edge.slow_test.is_some())
                 && edge
                     .tested_at
                     .is_none_or(|time| now - time >= TEST_INTERVAL)
         });
         let (name, edge) = due_edges.min_by_key(|(_, edge)| {
             (
-                edge.finding.is_none() && edge.failure.is_none(),
+                edge.finding.is_none() && edge.failure.is_none() && edge.slow_test.is_none(),
                 edge.tested_at,
             )
         })?;
@@ -168,8 +180,10 @@ impl Verdicts {
         let edge = self.edges.entry(test.edge.clone()).or_default();
         edge.is_testing = false;
         edge.is_inconclusive = matches!(result, TestResult::Inconclusive);
+        edge.slow_test = None;
         match result {
             TestResult::Passed => edge.failure = None,
+            TestResult::Slow(cause) => (edge.failure, edge.slow_test) = (None, Some((test, cause))),
             TestResult::Failed(error) => edge.failure = Some((test, error, now)),
             TestResult::Inconclusive => {}
         }
@@ -184,6 +198,10 @@ impl Verdicts {
         for (index, edge) in edges.into_iter().enumerate() {
             edge.is_excluded = edge.failure.is_some() && index < limit;
         }
+    }
+
+    pub fn get_slow_finding(&self, edge_name: &str) -> Option<SlowCause> {
+        Some(self.edges.get(edge_name)?.slow_test.as_ref()?.1)
     }
 
     pub fn get_verdict(&self, edge_name: &str) -> Verdict {

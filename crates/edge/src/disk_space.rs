@@ -1,11 +1,11 @@
-//! Tells the origins how much space the cache's disks have left. Only the status depends on it.
+//! Tells the origins how much space the cache's disks have left, and which of them are slow or lost.
 
 use std::{io, time::Duration};
 
 use futures::future::join_all;
 use splitkey_link::{
     Endpoint,
-    disk_space::{AnnounceDiskSpace, DiskSpaceSampler},
+    disk_space::{AnnounceDiskFaults, AnnounceDiskSpace, DiskFaults, DiskSpaceSampler},
     rpc,
 };
 use tokio::{
@@ -13,11 +13,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::config::EdgeConfig;
+use crate::{cache::Cache, config::EdgeConfig};
 
 /// The interval doubles within this range, so that a new edge shows its disks soon.
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_INTERVAL: Duration = Duration::from_secs(15);
+const FAULT_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn start_announcements(
@@ -45,4 +46,29 @@ pub fn start_announcements(
         }
     });
     Ok(())
+}
+
+/// Announces the faults that two checks in a row have found. One may be due to a pause of this process.
+pub async fn announce_faults(
+    cache: Cache,
+    client: rpc::Client,
+    origins: watch::Receiver<Vec<Endpoint>>,
+) {
+    let mut previous_faults = DiskFaults::default();
+    loop {
+        sleep(FAULT_INTERVAL).await;
+        let mut faults = cache.list_disk_faults();
+        let earlier = std::mem::replace(&mut previous_faults, faults.clone());
+        faults.slow_index.take_if(|_| earlier.slow_index.is_none());
+        (faults.lost_indexes).retain(|index| earlier.lost_indexes.contains(index));
+        if faults == DiskFaults::default() {
+            continue;
+        }
+        for origin in origins.borrow().iter() {
+            let (client, origin, faults) = (client.clone(), origin.clone(), faults.clone());
+            tokio::spawn(timeout(ANNOUNCEMENT_TIMEOUT, async move {
+                client.invoke(AnnounceDiskFaults, &origin, &faults).await
+            }));
+        }
+    }
 }

@@ -149,6 +149,11 @@ impl EdgeNode {
                 }
             });
         let origins = node.control.subscribe_origins();
+        splitkey_link::spawn_supervised(crate::disk_space::announce_faults(
+            node.cache.clone(),
+            client.clone(),
+            origins.clone(),
+        ));
         crate::disk_space::start_announcements(config, client.clone(), origins)?;
         splitkey_link::spawn_supervised(crate::blocks::follow_blocks(
             node.relay.clone(),

@@ -1,4 +1,4 @@
-//! The free space of a node's file systems, for its metrics and for the status.
+//! The free space and the faults of a node's disks, for its metrics and for the status.
 
 use std::{
     io,
@@ -31,6 +31,27 @@ impl Rpc for AnnounceDiskSpace {
     };
     type Request = Vec<Option<DiskSpace>>;
     type Reply = ();
+}
+
+/// An edge states the faults of its cache's disks every second, while there are any.
+pub struct AnnounceDiskFaults;
+
+impl Rpc for AnnounceDiskFaults {
+    const ROUTE: Route = Route {
+        path: "/edge/disk-faults",
+        ..AnnounceDiskSpace::ROUTE
+    };
+    type Request = DiskFaults;
+    type Reply = ();
+}
+
+/// The indexes are those of [`AnnounceDiskSpace`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskFaults {
+    /// A disk in use for which reads wait.
+    pub slow_index: Option<u8>,
+    /// The disks that are out of use.
+    pub lost_indexes: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

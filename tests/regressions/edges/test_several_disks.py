@@ -200,6 +200,9 @@ def test_edge_carries_on_without_a_disk_and_takes_it_back(disk_type, moment):
         assert download_files(cluster, {path: files[path] for path in healthy_paths}) == 0
         download_files(cluster, files)
         store_files(cluster, create_files("new", 10), [healthy])
+        disk_name = "cache" if faulty == first else "extra-1"
+        message = f"carries on without a cache disk: {disk_name}"
+        assert wait_until(lambda: message in cluster.run_command("status").stdout, TIMEOUT)
 
         withdrawn = {path: files[path] for path in (min(faulty_paths), min(healthy_paths))}
         run_checked(cluster, "takedown", *withdrawn)

@@ -86,6 +86,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         blocks::FetchBlocks::ROUTE,
         splitkey_link::plain_http::FetchPlainHttpServers::ROUTE,
         splitkey_link::disk_space::AnnounceDiskSpace::ROUTE,
+        splitkey_link::disk_space::AnnounceDiskFaults::ROUTE,
         splitkey_link::slow_origins::ReportSlowOrigins::ROUTE,
         MeasureDistance::ROUTE,
         SEGMENT_ROUTE,

@@ -9,8 +9,12 @@ use crate::{
     evidence::DnsState,
     format::{format_count, format_relative_time},
     status::{EdgeStatus, RegionStatus, SiteStatus},
-    storage::describe_low_space,
+    storage::{describe_low_space, format_cache_disk_name},
 };
+
+/// A single client can cause such a finding on a healthy edge.
+const UNCONFIRMED_CUTS_ACTION: &str = "Download a large file through the edge. If it arrives whole, \
+    the cause is clients that abort, and the edge needs nothing.";
 
 pub(super) fn list_problems(status: &SiteStatus) -> impl Iterator<Item = Problem> {
     // Each edge counts for itself, so that one cannot claim an outage of the others.
@@ -27,7 +31,11 @@ pub(super) fn list_problems(status: &SiteStatus) -> impl Iterator<Item = Problem
             ProblemKind::CutsDownloads => {
                 let fails_clients = edge.dns_state <= Some(DnsState::Unverified)
                     && (edge.cut_finding).is_some_and(|finding| finding.is_widespread());
-                problem.with_severity_if(fails_clients, Severity::Degraded)
+                let mut problem = problem.with_severity_if(fails_clients, Severity::Degraded);
+                if !fails_clients && edge.dns_state != Some(DnsState::CutsDownloads) {
+                    problem.action = UNCONFIRMED_CUTS_ACTION;
+                }
+                problem
             }
             ProblemKind::RefusesConnections => {
                 // The count includes the probes that keep such an edge out of DNS.
@@ -82,6 +90,16 @@ fn list_edge_problems(edge: &EdgeStatus, now: SystemTime) -> Vec<(ProblemKind, S
     if edge.cuts_downloads {
         problems.push((ProblemKind::CutsDownloads, describe_cuts(edge)));
     }
+    if let Some(cause) = edge.condition.slow_cause {
+        let state = match edge.condition.is_excluded {
+            true => "is slow, and out of DNS and peer fill",
+            false => "is slow, but too many edges are to leave it out",
+        };
+        problems.push((
+            ProblemKind::SlowEdge,
+            format!("{state}; {}", cause.describe()),
+        ));
+    }
     let dns_cause = match edge.dns_state {
         Some(DnsState::ProbeFailed) => Some("probes fail"),
         Some(DnsState::NoUsableOrigin) => Some("probes get 503"),
@@ -98,6 +116,12 @@ fn list_edge_problems(edge: &EdgeStatus, now: SystemTime) -> Vec<(ProblemKind, S
     if edge.counters.mac_failures > 0 {
         let message = "clients have reported corrupt records";
         problems.push((ProblemKind::MacFailures, message.into()));
+    }
+    if !edge.condition.lost_disks.is_empty() {
+        let indexes = edge.condition.lost_disks.iter();
+        let names = Vec::from_iter(indexes.map(|&index| format_cache_disk_name(index.into())));
+        let message = format!("carries on without a cache disk: {}", names.join(", "));
+        problems.push((ProblemKind::LostCacheDisk, message));
     }
     problems.extend(describe_low_space(&edge.disks).map(|text| (ProblemKind::LowCacheSpace, text)));
     problems

@@ -128,9 +128,11 @@ pub enum ProblemKind {
     SlowOrigin,
     CutsDownloads,
     Down,
+    SlowEdge,
     OutOfDns,
     RefusesConnections,
     MacFailures,
+    LostCacheDisk,
     LowCacheSpace,
     OriginShare,
 }
@@ -254,6 +256,16 @@ impl ProblemKind {
                 Warning,
                 "Clients that DNS still sends to the edge must try another address.",
                 "Start the edge, or `splitkey revoke` it if it is retired.",
+            ),
+            Self::SlowEdge => (
+                Warning,
+                "Clients that still use the edge get slow responses.",
+                "Check the edge's CPU, network and disks. It returns by itself once it is fast.",
+            ),
+            Self::LostCacheDisk => (
+                Warning,
+                "The edge fills that disk's content again.",
+                "Read the edge's log, and mount or replace the disk.",
             ),
             Self::OutOfDns => (
                 Warning,

@@ -12,6 +12,7 @@ use std::{
 
 use arc_swap::ArcSwapOption;
 use prometheus::IntGauge;
+use splitkey_link::disk_space::DiskFaults;
 use splitkey_store::{Proof, RendezvousSeed, Segment};
 use tokio::runtime::Handle;
 
@@ -147,6 +148,19 @@ impl DiskSet {
                 report_end();
             }
         }
+    }
+
+    pub fn list_faults(&self) -> DiskFaults {
+        let mut faults = DiskFaults::default();
+        for (index, slot) in (0..).zip(&self.0) {
+            match slot.use_tier(|disk| Some(disk.reads.is_slow())) {
+                _ if slot.is_released.load(SeqCst) => {}
+                Some(true) => faults.slow_index = Some(index),
+                Some(false) => {}
+                None => faults.lost_indexes.push(index),
+            }
+        }
+        faults
     }
 
     /// Includes those that are suspended.

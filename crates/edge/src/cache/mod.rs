@@ -25,7 +25,10 @@ use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, future::poll_fn, stream};
 use parking_lot::Mutex;
-use splitkey_link::fill::{CHUNK_SIZE, FillUnit};
+use splitkey_link::{
+    disk_space::DiskFaults,
+    fill::{CHUNK_SIZE, FillUnit},
+};
 use splitkey_store::{BlobRef, Segment, align_to_groups};
 use tokio::runtime::Handle;
 
@@ -139,6 +142,10 @@ impl Cache {
     pub fn stop_writing(&self) {
         self.0.disks.stop_writing();
         self.0.memory.shrink();
+    }
+
+    pub fn list_disk_faults(&self) -> DiskFaults {
+        self.0.disks.list_faults()
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {

@@ -14,6 +14,7 @@ pub(super) struct Metrics {
     pub hedged_requests: IntCounter,
     pub failures: IntCounter,
     pub gateways: IntGauge,
+    pub peers: IntGauge,
 }
 
 pub(super) static METRICS: LazyLock<Metrics> =
@@ -42,6 +43,10 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         gateways: register_int_gauge!(
             "splitkey_edge_fill_gateways",
             "Live edges that are next to an origin; 0 if all edges are equally near"
+        )?,
+        peers: register_int_gauge!(
+            "splitkey_edge_fill_peers",
+            "Other edges that this edge may fill from"
         )?,
         failures: register_int_counter!(
             "splitkey_edge_fill_failures_total",

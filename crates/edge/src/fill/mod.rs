@@ -226,14 +226,9 @@ impl Upstream {
             ..
         } = &*self.0;
         view.get_or_insert_with(|| {
-            Arc::new(View::new(
-                config.topology,
-                name,
-                region,
-                &members,
-                &origins,
-                &locality,
-            ))
+            let view = View::new(config.topology, name, region, &members, &origins, &locality);
+            METRICS.peers.set(view.count_edges() as i64 - 1);
+            Arc::new(view)
         })
         .clone()
     }

@@ -1,8 +1,10 @@
 //! This origin's view of the edges. The registry is soft state, rebuilt from heartbeats after a restart;
 //! the roster is in the catalog.
 
+mod conditions;
 mod registry;
 mod roster;
+mod slow_edges;
 mod slow_origins;
 
 use std::{
@@ -86,6 +88,7 @@ impl Fleet {
         let (state, poll_admission) = (self.state.clone(), admission.clone());
         let catalog = self.catalog.clone();
         roster::create_routes(self.catalog.clone())
+            .merge(conditions::create_routes(self.registry.clone()))
             .merge(slow_origins::create_routes())
             .add_rpc(PollRevocations, async move |peer, known_version| {
                 let change = wait_for_revocations(state.clone(), known_version);

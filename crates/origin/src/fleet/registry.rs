@@ -14,6 +14,8 @@ use splitkey_link::{
     },
 };
 
+use super::slow_edges::SlowEdges;
+
 /// An edge without a heartbeat for this long leaves the membership.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 /// An edge without a heartbeat for this long is no longer listed as down.
@@ -32,6 +34,7 @@ pub(super) struct Registry {
     revoked: BTreeSet<String>,
     origins: Vec<Endpoint>,
     log: ChangeLog,
+    pub slow_edges: SlowEdges,
 }
 
 struct Edge {
@@ -75,6 +78,7 @@ impl Registry {
             edges: BTreeMap::new(),
             revoked: BTreeSet::new(),
             origins: Vec::new(),
+            slow_edges: SlowEdges::default(),
             log: ChangeLog {
                 cursor: Cursor { epoch, version: 0 },
                 changes: VecDeque::new(),
@@ -115,7 +119,7 @@ impl Registry {
             },
             region: heartbeat.placement.region.clone(),
         };
-        if heartbeat.load.is_draining {
+        if heartbeat.load.is_draining || self.slow_edges.get_excluded_names().contains(name) {
             edge.leave_membership(&mut self.log);
         } else if edge.member.as_ref() != Some(&member) && now >= edge.next_join_time {
             edge.next_join_time = now + MIN_JOIN_INTERVAL;
@@ -162,6 +166,23 @@ impl Registry {
             }
             age < STATUS_RETENTION
         });
+        self.exclude_slow_edges(now);
+    }
+
+    pub(super) fn exclude_slow_edges(&mut self, now: Instant) {
+        if self.slow_edges.is_empty() {
+            return;
+        }
+        let usable_edges = self.edges.iter().filter(|(_, edge)| {
+            now - edge.heartbeat_time < MEMBER_TIMEOUT && !edge.heartbeat.load.is_draining
+        });
+        let usable_names = usable_edges.map(|(name, _)| name.as_str()).collect();
+        self.slow_edges.update_exclusions(&usable_names, now);
+        for name in self.slow_edges.get_excluded_names() {
+            if let Some(edge) = self.edges.get_mut(name) {
+                edge.leave_membership(&mut self.log);
+            }
+        }
     }
 
     pub(super) fn revoke_edges(&mut self, names: &BTreeSet<String>) {
@@ -177,6 +198,10 @@ impl Registry {
             self.log.push(Change::Origins(origins.clone()));
             self.origins = origins;
         }
+    }
+
+    pub(super) fn has_edge(&self, name: &str) -> bool {
+        self.edges.contains_key(name)
     }
 
     pub(super) fn list_names(&self) -> Vec<String> {

@@ -10,7 +10,9 @@ use bytesize::ByteSize;
 use http::StatusCode;
 use parking_lot::Mutex;
 use prometheus::{register_int_gauge, register_int_gauge_vec};
-use splitkey_admin_api::storage::{DiskStatus, GetStorage, StorageReport, list_archive_ages};
+use splitkey_admin_api::storage::{
+    DiskStatus, GetStorage, StorageReport, format_cache_disk_name, list_archive_ages,
+};
 use splitkey_catalog::Catalog;
 use splitkey_link::{
     disk_space::{AnnounceDiskSpace, DiskSpace, DiskSpaceSampler, MAX_SAMPLE_AGE},
@@ -89,10 +91,7 @@ impl Storage {
 
     fn list_edge_disks(&self) -> BTreeMap<String, Vec<DiskStatus>> {
         let describe_disk = |(index, space): (usize, &Option<DiskSpace>)| {
-            let name = match index {
-                0 => "cache".into(),
-                _ => format!("extra-{index}"),
-            };
+            let name = format_cache_disk_name(index);
             DiskStatus::new(name, *space, |size| MIN_EDGE_SPACE.min(size / 100))
         };
         let mut announcements = self.announcements.lock();

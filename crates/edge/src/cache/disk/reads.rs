@@ -1,4 +1,5 @@
-//! Runs reads of the disk tier on blocking threads, and gives up on a disk that does not answer.
+//! Runs reads of the disk tier on blocking threads, tells when they are slow, and gives up on a disk that
+//! does not answer.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,8 +13,59 @@ use tokio::{
 const MAX_READ_COUNT: usize = 32;
 /// With the fill that follows, it stays below pacman's timeout of 10 s.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A read that ends within this time, its wait for a permit included, is timely.
+const TIMELY_READ_DURATION: Duration = Duration::from_millis(200);
+/// A disk is slow after this long with reads, none of them timely. A queue that drains is no fault.
+const SLOW_PERIOD: Duration = Duration::from_secs(1);
+
+/// The reads since the last timely one, or since the disk was idle for [`SLOW_PERIOD`].
+struct Backlog {
+    open_count: usize,
+    start_time: Instant,
+    /// When a read last ended late.
+    late_time: Option<Instant>,
+}
+
+impl Backlog {
+    fn is_empty(&self, now: Instant) -> bool {
+        self.open_count == 0 && self.late_time.is_none_or(|time| now >= time + SLOW_PERIOD)
+    }
+}
+
+/// One unit of [`Backlog::open_count`].
+struct OpenRead {
+    backlog: Arc<Mutex<Backlog>>,
+    start_time: Instant,
+}
+
+impl OpenRead {
+    fn start(backlog: Arc<Mutex<Backlog>>) -> Self {
+        let (mut state, start_time) = (backlog.lock(), Instant::now());
+        if state.is_empty(start_time) {
+            state.start_time = start_time;
+        }
+        state.open_count += 1;
+        drop(state);
+        Self {
+            backlog,
+            start_time,
+        }
+    }
+}
+
+impl Drop for OpenRead {
+    fn drop(&mut self) {
+        let (mut backlog, now) = (self.backlog.lock(), Instant::now());
+        backlog.open_count -= 1;
+        backlog.late_time = (now > self.start_time + TIMELY_READ_DURATION).then_some(now);
+        if backlog.late_time.is_none() {
+            backlog.start_time = now;
+        }
+    }
+}
 
 pub(in crate::cache) struct DiskReads {
+    backlog: Arc<Mutex<Backlog>>,
     permits: Arc<Semaphore>,
     /// When a read last got its permit.
     progressed_at: Mutex<Instant>,
@@ -21,10 +73,21 @@ pub(in crate::cache) struct DiskReads {
 
 impl DiskReads {
     pub fn new() -> Self {
+        let backlog = Backlog {
+            open_count: 0,
+            start_time: Instant::now(),
+            late_time: None,
+        };
         Self {
+            backlog: Arc::new(backlog.into()),
             permits: Semaphore::new(MAX_READ_COUNT).into(),
             progressed_at: Instant::now().into(),
         }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        let (backlog, now) = (self.backlog.lock(), Instant::now());
+        !backlog.is_empty(now) && now >= backlog.start_time + SLOW_PERIOD
     }
 
     /// Returns `None` if `read` has run for [`READ_TIMEOUT`], or cannot start because all others have.
@@ -33,6 +96,7 @@ impl DiskReads {
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
+        let open_read = OpenRead::start(self.backlog.clone());
         let get_deadline = || *self.progressed_at.lock() + READ_TIMEOUT;
         let acquisition = self.permits.clone().acquire_owned();
         let mut acquisition = std::pin::pin!(tokio::task::unconstrained(acquisition));
@@ -45,7 +109,7 @@ impl DiskReads {
         };
         *self.progressed_at.lock() = Instant::now();
         let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
+            let _guards = (permit, open_read);
             read()
         });
         timeout(READ_TIMEOUT, task).await.ok()?.ok()
@@ -76,6 +140,10 @@ mod tests {
         };
         assert!(!join_all((0..100).map(read_disk)).await.contains(&Some(())));
         assert_eq!(Arc::strong_count(&disk), 1 + MAX_READ_COUNT);
+        assert!(reads.is_slow());
         drop(guard);
+        while reads.is_slow() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 }

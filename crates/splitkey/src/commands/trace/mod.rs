@@ -26,8 +26,8 @@ pub struct Arguments {
     /// Connect to this edge instead of the first address in DNS: HOST, HOST:PORT or, with --config, its name
     #[arg(long, value_name = "EDGE")]
     edge: Option<String>,
-    /// An administrator's or publisher's configuration, with which --edge is an edge's name
-    #[arg(long, value_name = "FILE", requires = "edge")]
+    /// An administrator's or publisher's configuration, with which --edge may be an edge's name
+    #[arg(long, value_name = "FILE", env = "SPLITKEY_CONFIG")]
     config: Option<PathBuf>,
     /// Trust the certificates in this PEM file instead of the system's trust store
     #[arg(long, value_name = "FILE")]
@@ -53,7 +53,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(arguments.max_size.0 > 0, "--max-size must be at least 1");
     let downloader = Downloader::new(&arguments)?;
     let edge = match (&arguments.config, &arguments.edge) {
-        (Some(config), Some(name)) => Some(find_edge_address(config, name).await?.to_string()),
+        (Some(config), Some(name)) => {
+            match (
+                find_edge_address(config, name).await,
+                name.contains(['.', ':']),
+            ) {
+                (Ok(address), _) => Some(address.to_string()),
+                // The configuration may come from the environment, and be unrelated to a host.
+                (Err(_), true) => Some(name.clone()),
+                (Err(error), false) => return Err(error),
+            }
+        }
         (_, edge) => edge.clone(),
     };
     let start_time = Instant::now();

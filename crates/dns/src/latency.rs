@@ -1,0 +1,134 @@
+//! Sans-I/O decision on whether the probes of one address have become slow.
+//!
+//! Distances differ, so an address is compared with its own recent best. Slow probes raise a score and
+//! others lower it (a cumulative sum test), so occasional retransmissions never add up.
+
+use std::time::{Duration, Instant};
+
+use splitkey_admin_api::slow_edges::SlowCause;
+
+/// A probe is slow beyond twice the least duration plus this.
+const MARGIN: Duration = Duration::from_millis(25);
+/// The least duration is that of one to two such periods. So a longer path soon becomes the normal one.
+const BASELINE_PERIOD: Duration = Duration::from_secs(60);
+/// A slow probe adds 1, and up to 1 more for each second by which it is late.
+const TIMELY_PROBE_SCORE: f64 = -0.5;
+const SUSPECT_SCORE: f64 = 2.0;
+const SLOW_SCORE: f64 = 5.0;
+const MAX_SCORE: f64 = 6.0;
+/// A shorter episode is over before resolvers would see another answer.
+const MIN_EPISODE_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ProbeLatency {
+    /// Of the current and the previous period.
+    least_durations: [Option<Duration>; 2],
+    period_start_time: Option<Instant>,
+    score: f64,
+    /// When the first probe started since the score was last zero.
+    episode_start_time: Option<Instant>,
+    finding: Option<SlowCause>,
+}
+
+impl ProbeLatency {
+    /// Records a probe that has passed at `now`.
+    pub fn record_probe(&mut self, duration: Duration, now: Instant) {
+        if now - *self.period_start_time.get_or_insert(now) >= BASELINE_PERIOD {
+            self.period_start_time = Some(now);
+            self.least_durations = [None, self.least_durations[0]];
+        }
+        let current = self.least_durations[0].map_or(duration, |least| least.min(duration));
+        self.least_durations[0] = Some(current);
+        let least_duration = current.min(self.least_durations[1].unwrap_or(current));
+        let lateness = duration.checked_sub(2 * least_duration + MARGIN);
+        let addend = lateness.map_or(TIMELY_PROBE_SCORE, |time| 1.0 + time.as_secs_f64().min(1.0));
+        self.score = (self.score + addend).clamp(0.0, MAX_SCORE);
+        self.episode_start_time =
+            (self.score > 0.0).then(|| self.episode_start_time.unwrap_or(now - duration));
+        let is_slow = self.score >= SLOW_SCORE
+            && (self.episode_start_time).is_some_and(|time| now - time >= MIN_EPISODE_DURATION);
+        let cause = lateness.map(|_| SlowCause::Probes {
+            milliseconds: duration.as_millis() as u32,
+            least_milliseconds: least_duration.as_millis() as u32,
+        });
+        self.finding = cause.or(self.finding).filter(|_| is_slow);
+    }
+
+    /// Whether further probes would soon decide.
+    pub fn is_undecided(&self) -> bool {
+        self.score > 0.0 && self.finding.is_none()
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.score >= SUSPECT_SCORE
+    }
+
+    pub fn get_finding(&self) -> Option<SlowCause> {
+        self.finding
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+    use crate::monitor::{CONFIRMATION_INTERVAL, PROBE_INTERVAL};
+
+    /// Delays a share of the probes, after one minute without delays. Returns the time until a finding.
+    fn simulate_probes(
+        seed: u64,
+        [normal_milliseconds, delay_milliseconds]: [u64; 2],
+        delayed_share: f64,
+        duration: Duration,
+    ) -> Option<Duration> {
+        let (mut latency, mut now) = (ProbeLatency::default(), Instant::now());
+        let (mut random, start_time) = (SmallRng::seed_from_u64(seed), now + BASELINE_PERIOD);
+        while now < start_time + duration {
+            let is_delayed = now >= start_time && random.random_bool(delayed_share);
+            let milliseconds = normal_milliseconds + u64::from(is_delayed) * delay_milliseconds;
+            let probe_duration = Duration::from_millis(milliseconds);
+            now += probe_duration;
+            latency.record_probe(probe_duration, now);
+            if latency.get_finding().is_some() {
+                return Some(now - start_time);
+            }
+            now += match latency.is_undecided() {
+                true => CONFIRMATION_INTERVAL,
+                false => PROBE_INTERVAL,
+            };
+        }
+        None
+    }
+
+    #[test]
+    fn lasting_delays_are_found_within_seconds() {
+        for durations in [[5, 60], [5, 1000], [100, 200]] {
+            let time = simulate_probes(1, durations, 1.0, Duration::from_secs(60));
+            assert!(time.unwrap() <= Duration::from_millis(4500), "{time:?}");
+        }
+    }
+
+    #[test]
+    fn occasional_retransmissions_of_300_edges_give_no_finding_in_30_minutes() {
+        for seed in 0..300 {
+            let time = simulate_probes(seed, [20, 250], 0.02, Duration::from_mins(30));
+            assert_eq!(time, None);
+        }
+    }
+
+    #[test]
+    fn longer_path_becomes_normal() {
+        let (mut latency, start_time) = (ProbeLatency::default(), Instant::now());
+        let mut record_probes = |seconds: std::ops::Range<u64>, milliseconds| {
+            for second in seconds {
+                let now = start_time + Duration::from_secs(second);
+                latency.record_probe(Duration::from_millis(milliseconds), now);
+            }
+            latency.get_finding().is_some()
+        };
+        assert!(!record_probes(0..10, 10));
+        assert!(record_probes(10..110, 400));
+        assert!(!record_probes(110..130, 400));
+    }
+}
