@@ -28,6 +28,7 @@ seen once) and T (faults of the tests).
 - [Threads, system calls and content access at the edge](edge-threading-and-io.md)
 - [Socket writes at the edge](edge-socket-writes.md)
 - [The edge on real traffic](edge-efficiency.md)
+- [The edge on daily traffic](edge-concentration.md)
 - [Reading clients on the origins' schedule](read-schedule.md)
 - [The edge cache](edge-cache.md)
 - [Edges that another company runs: tokens, weights, several disks and containers](partner-edges.md)
@@ -99,6 +100,7 @@ seen once) and T (faults of the tests).
 - [Enrolling, renewing and revoking nodes](credential-lifecycle.md)
 - [Fleet membership](membership.md)
 - [Steering](steering.md)
+- [Leaving a slow edge](slow-edges.md)
 - [Finding an edge that cuts downloads](edge-evidence.md)
 - [A status that says whether clients can download](status-verdict.md)
 - [Where a request's time went; free space and the age of archives](trace.md)

@@ -13,7 +13,7 @@
 process's first read barrier: refusing them after 200 ms changed nothing. The old process releases its listener and closes its fill connections, and
 only then waits 2 s for its drain notice to reach the edges. New connections stay in the backlog meanwhile.
 
-It is not fixed. The stall is within the 8 s that the manual allows for a slow source. Accepting connections during the notice would give the
-edges' new relay links to the old process; that change was not built.
+**Fix.** An edge avoids an origin for 2 s once a fill connection to it is lost, as it does after a failed connect. Accepting connections during the notice would give the
+edges' new relay links to the old process, and was not built. A sole origin's fills still wait, and so does the first fill of an edge that had no connection to that origin.
 
 **Test.** `U7` shows the restart's stall. The other items have none, because they have not been reproduced.
