@@ -63,8 +63,9 @@ impl ListingBody {
 
     /// Listings with equal keys have equal lengths.
     pub fn get_cache_key(&self) -> (Vec<u8>, u64) {
+        let revision = self.listing.revision.to_le_bytes();
         (
-            [self.root.as_bytes(), b"\0", &self.path].concat(),
+            [&revision, self.root.as_bytes(), b"\0", &self.path].concat(),
             self.listing.last_modified,
         )
     }

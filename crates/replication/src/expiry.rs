@@ -1,14 +1,15 @@
-//! The leader's expiry of history, of abandoned publications and of paths kept by `--delete-after`.
+//! The leader's expiry of history, of abandoned publications and of paths kept by `--delete-after`,
+//! and its release of a withheld date.
 //!
 //! It acts only on what is due by the catalog's own [elapsed time](splitkey_catalog::state::ElapsedTime),
 //! and advances that counter only while some duration is running.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use splitkey_admin_api::publishing::{Commit, get_unix_time, split_changes};
 use splitkey_catalog::{
     CatalogState, Command,
-    state::{CatalogPath, Change, ElapsedTime, Provenance, PublicationId},
+    state::{CatalogPath, Change, ElapsedTime, FormatVersion, Provenance, PublicationId},
 };
 
 use super::{
@@ -20,6 +21,9 @@ use super::{
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A publisher renews its publication every 10 s.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(2);
+
+/// Longer than the second by which a release advances the dates, so the clock catches up with them.
+const DATE_RELEASE_DELAY: Duration = Duration::from_millis(1250);
 
 const MIN_RECORDING_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECORDING_INTERVAL: Duration = Duration::from_mins(5);
@@ -36,6 +40,8 @@ struct Expirer {
     path_search: Option<PathSearch>,
     /// The only publication that this origin has open for due paths.
     removal: Option<Removal>,
+    /// The withheld date, and when this origin first saw it.
+    withheld_date: Option<(u64, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -98,6 +104,7 @@ impl Expirer {
             return Ok(());
         }
         let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
+        self.release_date(replicator).await?;
         let (now, state) = match replicator.read_elapsed_time() {
             Some(_) => {
                 self.advance_time(replicator).await?;
@@ -122,6 +129,18 @@ impl Expirer {
             self.stage_removal(replicator, &state, now).await?;
         }
         self.finish_removal(replicator).await
+    }
+
+    /// Releases a date that no commit has released, as at the end of a burst.
+    async fn release_date(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
+        let catalog = &replicator.0.catalog;
+        let date = catalog.subscribe().borrow().get_withheld_date();
+        let known = (self.withheld_date).filter(|(known, _)| Some(*known) == date);
+        self.withheld_date = known.or(date.map(|date| (date, Instant::now())));
+        if let Some((date, _)) = known.filter(|(_, time)| time.elapsed() >= DATE_RELEASE_DELAY) {
+            catalog.propose(Command::ReleaseDate(date)).await??;
+        }
+        Ok(())
     }
 
     /// Records this origin's reading if a duration has ended by it, or if a restart would lose much.
@@ -250,7 +269,10 @@ impl Expirer {
             prefix: Some(CatalogPath::find_common_prefix(&expired.paths)),
             is_archive: false,
         };
-        let changes = Vec::from_iter(expired.paths.into_iter().map(Change::Remove));
+        // With one mark, only the removed paths count as compared, so a busy archive cannot starve this.
+        let mark = (expired.paths.first().cloned().map(Change::MarkCompared))
+            .filter(|_| state.get_format_version() >= FormatVersion::SEVENTH);
+        let changes = Vec::from_iter(expired.paths.into_iter().map(Change::Remove).chain(mark));
         let batches = split_changes(&changes);
         let id = PublicationId {
             base_generation,

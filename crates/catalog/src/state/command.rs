@@ -114,11 +114,11 @@ pub enum Change {
     SetHeld(CatalogPath, bool),
     /// Records that the publication withdraws this path, and all below it, as private.
     MarkPrivate(CatalogPath),
-    /// Records that the publication has not compared this path or any below it. If it changes nothing,
-    /// it then does not conflict with changes there.
+    /// Records that the publication has not compared this path or any below it. It then does not
+    /// conflict with changes there, unless it changes the same paths.
     MarkUncompared(CatalogPath),
     /// Records that the publication has compared only the paths so marked, all below them, and the
-    /// entries of their parents. If it changes nothing, it then conflicts with no other change.
+    /// paths that it changes. It then conflicts with no change elsewhere.
     MarkCompared(CatalogPath),
     /// Names the prefix of the published directory, where the publication's own prefix is wider.
     NameArchive(CatalogPath),
@@ -193,8 +193,8 @@ impl Provenance {
     }
 }
 
-/// Names one attempt to publish. It conflicts with every overlapping generation after
-/// `base_generation`.
+/// Names one attempt to publish. It conflicts with the commits after `base_generation` that
+/// have touched its paths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PublicationId {
     pub base_generation: u64,
@@ -263,6 +263,8 @@ pub enum Command {
     AdvanceTime(TimeReading),
     /// Like `AdvanceTime`, and then applies a command that starts a duration.
     Timed(TimeReading, Box<Command>),
+    /// Lets responses carry this date, if it is withheld.
+    ReleaseDate(u64),
 }
 
 /// What catalog formats 3 to 6 do to a generation.
@@ -319,6 +321,7 @@ pub enum Rejection {
     RootChanged,
     #[error("{0}")]
     Refused(String),
+    /// Only before catalog format 7.
     #[error("the latest date has reached the commit's max_date")]
     DateLimitReached,
 }

@@ -1,6 +1,6 @@
 //! The private copy of the site to which a publication applies its changes.
 
-use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use splitkey_store::BlobRef;
 
@@ -8,9 +8,11 @@ use super::{
     CatalogPath, Change, CommitLimits, Content, ElapsedTime, Entry, FileAttributes, HistoryUsage,
     PathExpiry, Rejection, Tree,
     archives::ArchiveChanges,
+    dates::leaves_named_directory,
+    footprint::Footprint,
     former_contents::FormerContents,
     limits::{MAX_PREFIX_COUNT, MAX_REMOVED_PATHS_PER_BATCH},
-    path::split_path,
+    merge::{Merge, MergeConflict},
     prefix_set::PrefixSet,
     site::Site,
     sorted_map::SortedMap,
@@ -38,13 +40,16 @@ pub(super) struct Draft {
     prefix_change_count: usize,
     takedowns: BTreeMap<BlobRef, bool>,
     has_expiry_delays: bool,
+    /// What the commit makes of [`Site::symlinks_changed_at`] at least, if it puts or removes a symlink.
+    min_symlink_date: Option<u64>,
 
+    pub footprint: Footprint,
     pub history_usage: HistoryUsage,
     pub archive_changes: ArchiveChanges,
 }
 
 impl Draft {
-    pub fn new(base: &Arc<Site>, date: u64, time: u64) -> Self {
+    pub fn new(base: &Arc<Site>, prefix: Option<CatalogPath>, date: u64, time: u64) -> Self {
         Self {
             base: base.clone(),
             site: Site::clone(base),
@@ -56,16 +61,40 @@ impl Draft {
             prefix_change_count: 0,
             takedowns: BTreeMap::new(),
             has_expiry_delays: false,
+            min_symlink_date: None,
 
+            footprint: Footprint::new(prefix),
             history_usage: HistoryUsage::default(),
             archive_changes: ArchiveChanges::default(),
         }
     }
 
-    /// Returns the tree at `Begin`. The draft's size and its conflicts with confirmations depend on
+    /// Returns the tree at `Begin`. The draft's size and its footprint depend on
     /// the directories in it, also outside the publication's prefix.
     pub fn get_base_tree(&self) -> &Tree {
         &self.base.tree
+    }
+
+    /// Returns a footprint with every path on whose state the checks and the effect of `changes` depend.
+    pub fn describe_batch(&self, changes: &[Change]) -> Footprint {
+        let mut footprint = Footprint::new(self.footprint.prefix.clone());
+        for change in changes {
+            match change {
+                Change::SetImmutable(prefix, is_immutable) => {
+                    footprint.record_comparison(change);
+                    if self.site.immutable_prefixes.as_set().contains(prefix) != *is_immutable {
+                        footprint.record_change(prefix);
+                    }
+                }
+                Change::Put(path, _)
+                | Change::PutFile(path, ..)
+                | Change::Remove(path)
+                | Change::SetHeld(path, _)
+                | Change::SetArchive(path, _) => footprint.record_change(path),
+                _ => {}
+            }
+        }
+        footprint
     }
 
     /// Fails if `change` exceeds a limit or changes a held path. `removed_count` counts
@@ -175,6 +204,7 @@ impl Draft {
 
     /// Returns the blob that `change` adds.
     pub fn apply_change(&mut self, change: &Change) -> Result<Option<BlobRef>, Rejection> {
+        self.footprint.record_comparison(change);
         match change {
             Change::Put(path, _) | Change::PutFile(path, ..) | Change::Remove(path)
                 if path.is_root() =>
@@ -193,10 +223,14 @@ impl Draft {
             }
             Change::SetImmutable(prefix, is_immutable) => {
                 self.prefix_change_count += 1;
+                if self.site.immutable_prefixes.as_set().contains(prefix) != *is_immutable {
+                    self.footprint.record_immutability_change(prefix);
+                }
                 (self.site.immutable_prefixes).set_membership(prefix, *is_immutable);
             }
             Change::SetHeld(prefix, is_held) => {
                 self.prefix_change_count += 1;
+                self.footprint.record_change(prefix);
                 self.site.holds.set_membership(prefix, *is_held);
             }
             Change::AllowReplacement(prefix) => {
@@ -214,6 +248,7 @@ impl Draft {
                     )));
                 }
                 self.prefix_change_count += 1;
+                self.footprint.record_change(prefix);
                 (self.archive_changes.memberships).insert(prefix.clone(), *is_archive);
             }
             Change::MarkPrivate(_) | Change::MarkUncompared(_) | Change::MarkCompared(_) => {}
@@ -269,6 +304,11 @@ impl Draft {
         node: Option<Node>,
         date: u64,
     ) -> Result<(), Rejection> {
+        if !self.footprint.changed.contains(path.as_bytes()) {
+            let is_missing = |parent: &CatalogPath| self.site.tree.get_entry(parent).is_none();
+            let new_parent = path.iter_ancestors().take_while(is_missing).last();
+            (self.footprint).record_change(new_parent.as_ref().unwrap_or(path));
+        }
         Arc::make_mut(&mut self.site.tree.0)
             .set_node(path.as_bytes(), node, date)
             .ok_or_else(|| Rejection::ParentNotDirectory(path.clone()))
@@ -281,6 +321,7 @@ impl Draft {
             .site
             .record_removed_subtree(path, node, get_date, &mut self.history_usage)
         {
+            self.min_symlink_date.get_or_insert(0);
             Arc::make_mut(&mut self.symlink_paths).insert(path, ());
         }
     }
@@ -330,12 +371,14 @@ impl Draft {
                 }
             }
             Content::Symlink(target) => {
-                let mut names = split_path(target).skip_while(|name| *name == b"..");
+                let leaves_directory = leaves_named_directory(target);
+                let min_date = if leaves_directory { u64::MAX } else { 0 };
+                self.min_symlink_date = self.min_symlink_date.max(Some(min_date));
                 if old.is_none()
                     && former.is_none()
                     && !self.site.has_symlink_history(path)
                     // What precedes such a component could have been a symlink.
-                    && names.all(|name| name != b"..")
+                    && !leaves_directory
                 {
                     node.set_transparent();
                 } else {
@@ -391,47 +434,9 @@ impl Draft {
             || (self.takedowns.iter())
                 .any(|(blob, is_taken_down)| current.takedowns.contains(blob) != *is_taken_down)
             || prefix.is_some_and(|prefix| {
-                (self.site.immutable_prefixes).differs_within(&current.immutable_prefixes, prefix)
-                    || self.site.holds.differs_within(&current.holds, prefix)
+                (self.site.immutable_prefixes).differs_within(&self.base.immutable_prefixes, prefix)
+                    || self.site.holds.differs_within(&self.base.holds, prefix)
             })
-    }
-
-    /// Tells whether this draft may change anything at or below `prefix` but outside `ignored_paths`.
-    pub fn has_changes_within(&self, prefix: &CatalogPath, ignored_paths: &[CatalogPath]) -> bool {
-        let (base, site, root) = (&self.base, &self.site, CatalogPath::default());
-        let has_other_entry =
-            |path: &CatalogPath| site.tree.get_entry(path) != base.tree.get_entry(path);
-        let mut tree = site.tree.clone();
-        for path in ignored_paths {
-            // `copy_subtree` would restore a removed parent.
-            if path
-                .split_last()
-                .is_none_or(|(parent, _)| has_other_entry(&parent))
-            {
-                return true;
-            }
-            tree.copy_subtree(path, &base.tree);
-        }
-        let has_other_members = |new: &PrefixSet, old: &PrefixSet| {
-            new.differs_within(old, &root)
-                && new
-                    .as_set()
-                    .symmetric_difference(old.as_set())
-                    .any(|member| {
-                        member.overlaps(prefix)
-                            && !ignored_paths.iter().any(|path| path.contains(member))
-                    })
-        };
-        has_other_entry(prefix)
-            || has_other_members(&site.immutable_prefixes, &base.immutable_prefixes)
-            || has_other_members(&site.holds, &base.holds)
-            || (tree.visit_differences(&base.tree, prefix, &root, |_, _| ControlFlow::Break(())))
-                .is_break()
-    }
-
-    /// Tells whether this draft adds or removes an immutable prefix at or below `prefix`.
-    pub fn changes_immutability_within(&self, prefix: &CatalogPath) -> bool {
-        (self.site.immutable_prefixes).differs_within(&self.base.immutable_prefixes, prefix)
     }
 
     /// Fails if the changes below `prefix` take the immutable prefixes or the holds that `current`
@@ -442,18 +447,20 @@ impl Draft {
         prefix: &CatalogPath,
         granted_prefix: &CatalogPath,
     ) -> Result<(), Rejection> {
-        for (new, old, kind) in [
+        for ([new, base, current], kind) in [
             (
-                &self.site.immutable_prefixes,
-                &current.immutable_prefixes,
+                [&self.site, &self.base, current].map(|site| &site.immutable_prefixes),
                 "immutable prefixes",
             ),
-            (&self.site.holds, &current.holds, "holds"),
+            (
+                [&self.site, &self.base, current].map(|site| &site.holds),
+                "holds",
+            ),
         ] {
-            let [new_count, old_count] = [new, old].map(|set| set.iter_within(prefix).count());
-            let added_count = new_count.saturating_sub(old_count);
+            let [new_count, base_count] = [new, base].map(|set| set.iter_within(prefix).count());
+            let added_count = new_count.saturating_sub(base_count);
             if added_count > 0
-                && old.iter_within(granted_prefix).count() + added_count > MAX_PREFIX_COUNT
+                && current.iter_within(granted_prefix).count() + added_count > MAX_PREFIX_COUNT
             {
                 return Err(Rejection::Refused(format!(
                     "{granted_prefix} may have at most {MAX_PREFIX_COUNT} {kind}; name their \
@@ -464,16 +471,16 @@ impl Draft {
         Ok(())
     }
 
-    /// Returns `current` with this draft's changes, which are all at or below `prefix`. Nothing
-    /// there may have changed since the draft's base. New nodes get at least `min_date`.
+    /// Returns `current` with this draft's changes, at the Unix time `time`.
     pub fn merge_into(
-        self,
+        &self,
         current: &Site,
-        prefix: Option<&CatalogPath>,
-        min_date: u64,
+        time: u64,
         limits: &CommitLimits,
-    ) -> Site {
-        let date = (self.date.max(min_date)).max(current.get_latest_date() + 1);
+    ) -> Result<Site, MergeConflict> {
+        let is_indirection = self.min_symlink_date.is_some() || !self.takedowns.is_empty();
+        let date_rule = current.create_date_rule(time, is_indirection);
+        let max_date = limits.max_date.max(time);
         let mut merged = current.clone();
         for (blob, is_taken_down) in &self.takedowns {
             let takedowns = Arc::make_mut(&mut merged.takedowns);
@@ -481,43 +488,61 @@ impl Draft {
                 true => takedowns.insert(*blob),
                 false => takedowns.remove(blob),
             };
-            merged.takedowns_changed_at = date;
+            merged.takedowns_changed_at = date_rule.get_next_date(0);
         }
-        let Some(prefix) = prefix else {
-            return merged;
-        };
-        let Site {
-            tree,
-            former_contents,
-            symlink_targets,
-            immutable_prefixes,
-            holds,
-            ..
-        } = self.site;
-        merged.tree.replace_subtree(prefix, tree, self.date, date);
-        merged.former_contents = Arc::new(FormerContents::merge(
-            &self.base.former_contents,
-            &former_contents,
-            &current.former_contents,
-        ));
-        merged.symlink_targets = SortedMap::merge(
-            &self.base.symlink_targets,
-            symlink_targets,
-            merged.symlink_targets,
-        );
-        (merged.immutable_prefixes).replace_within(&immutable_prefixes, prefix);
-        merged.holds.replace_within(&holds, prefix);
+        if let Some(prefix) = &self.footprint.prefix {
+            let (base, site) = (&self.base, &self.site);
+            let merge = Merge {
+                date_rule,
+                draft_date: self.date,
+            };
+            merged.tree = merge.merge_trees(&current.tree, &base.tree, &site.tree)?;
+            merged.former_contents = Arc::new(FormerContents::merge(
+                &base.former_contents,
+                &site.former_contents,
+                &current.former_contents,
+            ));
+            merged.symlink_targets = SortedMap::merge(
+                &base.symlink_targets,
+                site.symlink_targets.clone(),
+                merged.symlink_targets,
+            );
+            (merged.immutable_prefixes).apply_differences(
+                &base.immutable_prefixes,
+                &site.immutable_prefixes,
+                prefix,
+            );
+            (merged.holds).apply_differences(&base.holds, &site.holds, prefix);
+            if let Some(min_date) = self.min_symlink_date {
+                merged.symlinks_changed_at =
+                    (date_rule.get_next_date(0).max(min_date)).max(current.symlinks_changed_at);
+            }
+            merged.update_withheld_date(current, max_date);
+            self.update_dates_behind_symlinks(&mut merged, current, prefix, limits);
+        }
+        merged.update_withheld_date(current, max_date);
+        Ok(merged)
+    }
+
+    fn update_dates_behind_symlinks(
+        &self,
+        merged: &mut Site,
+        current: &Site,
+        prefix: &CatalogPath,
+        limits: &CommitLimits,
+    ) {
         let symlink_paths = (self.symlink_paths.iter().map(|(path, ())| path.clone()))
             .filter(|path| !merged.carry_over_transparency(current, path))
             .collect();
+        let affected = current.list_symlinks_affected_by(&self.footprint.changed);
         let limits = Some(TrackingLimits {
             own_prefix: limits.granted_prefix.as_ref().unwrap_or(prefix),
             max_step_count: limits.max_symlink_step_count,
             counts_bytes: true,
         });
         merged.set_dates_below_former_symlinks(current, &self.conditional_dates);
-        merged.update_symlink_dates(current, &symlink_paths, limits);
-        merged
+        merged.update_symlink_dates(current, &symlink_paths, &affected, limits);
+        merged.update_symlink_index(current, symlink_paths.union(&affected));
     }
 }
 

@@ -313,9 +313,7 @@ impl CatalogState {
         self.expiry_version += 1;
         let current = self.resolve_generation(self.generation);
         let expired = Arc::make_mut(&mut self.history).expire_versions(expiries, current);
-        if let Some(last_expired) = expired.last() {
-            self.expire_confirmations(*last_expired);
-        }
+        self.expire_confirmations(&expired);
         self.expire_private_paths();
     }
 }

@@ -15,8 +15,8 @@ pub(super) const MAX_REMOVED_PATHS_PER_BATCH: usize = 65_536;
 /// The proposer chooses them, so that every origin applies the same limits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitLimits {
-    /// A commit that changes something advances the latest date by at least a second. It is
-    /// rejected if that date has already reached `max_date`.
+    /// A later date is [withheld](super::dates). Before catalog format 7, the commit is rejected instead
+    /// if the latest date has reached this one.
     pub max_date: u64,
     /// The prefix of the author's credential, within which `MAX_PREFIX_COUNT` applies. `None`
     /// stands for the publication's prefix.

@@ -3,13 +3,16 @@
 mod archives;
 mod batches;
 mod command;
+mod dates;
 mod draft;
 mod elapsed_time;
+mod footprint;
 mod format;
 mod former_contents;
 mod generations;
 mod history;
 mod limits;
+mod merge;
 mod migration;
 mod path;
 mod prefix_set;
@@ -20,7 +23,9 @@ mod resolve;
 mod site;
 mod snapshot;
 mod sorted_map;
+mod subtree_set;
 mod symlink_dates;
+mod symlink_index;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -38,8 +43,10 @@ pub use command::{
     Change, Command, CommitRequest, Content, Entry, Expiry, FileAttributes, MAX_EXPIRY_DELAY,
     Outcome, PathExpiry, Provenance, PublicationId, Rejection,
 };
+pub use dates::MAX_RELEASED_LEAD;
 use elapsed_time::Counter;
 pub use elapsed_time::{ElapsedTime, Stopwatch, TimeReading};
+pub use footprint::MAX_COMPARED_SIZE;
 pub use format::FormatVersion;
 use generations::Generation;
 pub use generations::{
@@ -57,9 +64,9 @@ pub use records::{
         BlobLocation, BucketCommand, BucketState, BucketSummary, Namespace, ObjectId, ObjectName,
         StorePhase, StoredObject,
     },
-    confirmations::MAX_COMPARED_SIZE,
     edge_roster::{DEFAULT_EDGE_WEIGHT, EDGE_WEIGHT_RANGE, EdgeRoster, Invitation, RosterCommand},
     history_usage::HistoryUsage,
+    open_changes::{OpenChangeCommand, OpenChanges},
     read_groups::{GroupLayout, GroupMember, ReadGroupCommand, ReadGroups},
     request_order::OrderedCommand,
     site_settings::{RulePeriod, SettingsUpdate, UrlAction, UrlRule, UrlRules},
@@ -69,14 +76,15 @@ use versions::History;
 pub use versions::{HistoryExpiry, HistoryKey, Version, VersionRole};
 
 use site::Site;
+pub use subtree_set::SubtreeSet;
 
 use splitkey_store::BlobRef;
 pub use tree::{ExpiredPaths, Totals, Tree};
 
 /// Clocks are capped at the year 9000, which keeps every date valid in HTTP.
 const MAX_CLOCK_TIME: u64 = 221_845_392_000;
-/// Seconds by which a burst of publishes may take dates ahead of the clock before publishes are
-/// paced. It bounds the dates that a lost generation can have had.
+/// Seconds by which a date that is served may be ahead of the clock, in any catalog format.
+/// It bounds the dates that a lost generation can have had.
 pub const MAX_DATE_LEAD: u64 = 3600;
 
 /// Cloning is O(1). Generation 0 is the empty tree.
@@ -108,9 +116,7 @@ impl CatalogState {
 
     /// Resolves a percent-decoded request path, with or without its leading slash.
     pub fn resolve(&self, path: impl AsRef<[u8]>) -> Resolution {
-        self.site
-            .resolve(path.as_ref())
-            .unwrap_or(Resolution::NotFound)
+        (self.site.resolve(path.as_ref(), self.generation)).unwrap_or(Resolution::NotFound)
     }
 
     pub fn is_revoked(&self, edge: &str) -> bool {
@@ -160,7 +166,7 @@ impl CatalogState {
 
     /// Increases with each change of the takedowns, and with a loss of history, which may undo some.
     pub fn get_takedown_version(&self) -> u64 {
-        self.site.takedowns_changed_at.max(self.site.min_date)
+        (self.site.takedowns_changed_at.max(self.site.min_date)).max(self.records.takedown_version)
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
@@ -211,6 +217,7 @@ impl CatalogState {
                 self.expire_generations_before(oldest_retained)
             }
             Command::ExpireHistory(expiries) => self.expire_history(&expiries),
+            Command::ReleaseDate(date) => self.release_date(date),
             Command::AdvanceTime(reading) => self.advance_time(reading),
             Command::Timed(reading, command) => {
                 self.advance_time(reading);
@@ -235,7 +242,9 @@ impl CatalogState {
     fn record_history_loss(&mut self, time: u64) {
         let latest_lost_date =
             (time.min(MAX_CLOCK_TIME) + MAX_DATE_LEAD).max(self.get_latest_date());
-        Arc::make_mut(&mut self.site).min_date = latest_lost_date + 1;
+        self.records.takedown_version = self.get_takedown_version() + 1;
+        let site = Arc::make_mut(&mut self.site);
+        (site.min_date, site.withheld_date) = (latest_lost_date + 1, None);
         self.counter.discard_readings();
         // The drafts have dates below `min_date`.
         for (id, _) in Vec::from_iter(self.iter_publications()) {

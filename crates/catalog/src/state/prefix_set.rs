@@ -56,6 +56,17 @@ impl PrefixSet {
         !Arc::ptr_eq(&self.0, &other.0) && self.iter_within(path).ne(other.iter_within(path))
     }
 
+    /// Repeats the changes at or below `path` by which `changed` differs from `base`.
+    pub fn apply_differences(&mut self, base: &Self, changed: &Self, path: &CatalogPath) {
+        if changed.differs_within(base, path) {
+            for member in base.iter_within(path).chain(changed.iter_within(path)) {
+                if base.0.contains(member) != changed.0.contains(member) {
+                    self.set_membership(member, changed.0.contains(member));
+                }
+            }
+        }
+    }
+
     /// Replaces the members at or below `path` with those of `source`.
     pub fn replace_within(&mut self, source: &Self, path: &CatalogPath) {
         if self.differs_within(source, path) {

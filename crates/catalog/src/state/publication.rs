@@ -7,8 +7,8 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogState, Change, CommitRequest, ElapsedTime, Generation, GenerationSummary, LastPublish,
-    MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
-    draft::Draft, records::confirmations::Confirmation,
+    MAX_CLOCK_TIME, MAX_RELEASED_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
+    draft::Draft, footprint::Footprint,
 };
 
 /// Beyond this many open publications, the one renewed longest ago is aborted.
@@ -48,7 +48,7 @@ pub(super) struct Publication {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Phase {
     Staging,
-    /// An overlapping publication has committed.
+    /// A publication that conflicts with it has committed.
     Conflicted,
     /// Its publisher has stopped renewing it.
     Abandoned,
@@ -79,19 +79,17 @@ impl Publication {
     }
 }
 
-/// Takedowns conflict with each other, so that a delayed commit cannot undo a later one.
-fn is_conflict(left: &Provenance, right: &Provenance) -> bool {
-    left.overlaps(right.prefix.as_ref()) || left.prefix == right.prefix
-}
-
 impl CatalogState {
     /// Returns the final outcome of publication `id`, or `None` while it can still be committed.
     /// `GenerationNotRetained` means that the outcome is no longer known.
     pub fn get_outcome(&self, id: PublicationId) -> Option<Outcome> {
+        if let Some(earlier) = &self.earlier_format {
+            return earlier.state.get_outcome(id);
+        }
         let conflict = Err(self.describe_conflict(id));
         match self.publications.get(&id) {
             Some(publication) => (!publication.can_commit()).then_some(conflict),
-            None => (self.find_committed_generation(id))
+            None => (self.find_commit_outcome(id))
                 .or((id.base_generation != self.generation).then_some(conflict)),
         }
     }
@@ -118,16 +116,24 @@ impl CatalogState {
         }
     }
 
-    /// Returns `None` if `id` has certainly not been committed.
-    fn find_committed_generation(&self, id: PublicationId) -> Option<Outcome> {
-        let mut later_commits = self.iter_commits_after(id.base_generation);
-        if let Some((number, ..)) = later_commits.find(|(_, nonce, _)| *nonce == id.nonce) {
-            return Some(Ok(number));
-        }
-        let retained_count = self.iter_commits_after(id.base_generation).count() as u64;
-        let skipped_count = self.count_skipped_generations(id.base_generation, self.generation);
-        (retained_count + skipped_count < self.generation.saturating_sub(id.base_generation))
-            .then(|| Err(Rejection::GenerationNotRetained(id.base_generation + 1)))
+    /// Tells whether a commit after the base generation of `id` satisfies `is_conflict` with `footprint`.
+    fn has_conflict(
+        &self,
+        id: PublicationId,
+        footprint: &Footprint,
+        is_conflict: fn(&Footprint, &Footprint) -> bool,
+    ) -> bool {
+        let (log, prefix) = (&self.records.commit_log, footprint.prefix.as_ref());
+        log.has_conflict(id.base_generation, prefix, |later| {
+            is_conflict(footprint, later)
+        })
+    }
+
+    /// Frees the draft of `publication`, and returns the conflict.
+    fn record_conflict(&mut self, id: PublicationId, mut publication: Publication) -> Outcome {
+        publication.discard_draft(Phase::Conflicted);
+        self.store_publication(id, publication)?;
+        Err(self.describe_conflict(id))
     }
 
     fn copy_publication(&self, id: PublicationId) -> Result<Publication, Rejection> {
@@ -153,18 +159,17 @@ impl CatalogState {
             (publication.renewed_at, publication.idle_since) = (time, self.start_duration());
             return self.store_publication(id, publication);
         }
-        if let Some(outcome) = self.find_committed_generation(id) {
-            return outcome;
+        if let Some(number) = self.find_commit(id) {
+            return Ok(number);
         }
+        self.check_base_generation(id.base_generation)?;
+        let prefix = provenance.prefix.as_ref();
+        // A commit of `id` itself whose record is gone has this prefix, so it ends here too.
+        let is_certain = |later: &Footprint| later.covers_prefix(prefix);
         if id.base_generation > self.generation
-            || (self.iter_commits_after(id.base_generation)).any(|(number, _, later)| {
-                later.is_none_or(|later| is_conflict(later, &provenance))
-                    && !self
-                        .get_confirmation(number)
-                        .is_some_and(|later| later.overlaps_partly(Some(&provenance)))
-            })
+            || (self.records.commit_log).has_conflict(id.base_generation, prefix, is_certain)
         {
-            return Err(self.describe_conflict(id));
+            return (self.find_commit_outcome(id)).unwrap_or(Err(self.describe_conflict(id)));
         }
         self.make_room_for_publication(&provenance.author);
         if self.generation == 0 && self.publications.is_empty() {
@@ -172,7 +177,7 @@ impl CatalogState {
         }
         let opened_at = time.min(MAX_CLOCK_TIME);
         let mut publication = Publication {
-            date: opened_at.max(self.get_latest_date() + 1),
+            date: self.site.choose_draft_date(prefix, opened_at),
             renewed_at: time,
             idle_since: self.start_duration(),
             provenance,
@@ -210,7 +215,8 @@ impl CatalogState {
         if let Some(tree) = base_tree {
             Arc::make_mut(&mut base).tree = tree;
         }
-        Draft::new(&base, publication.date, publication.opened_at)
+        let prefix = publication.provenance.prefix.clone();
+        Draft::new(&base, prefix, publication.date, publication.opened_at)
     }
 
     pub(super) fn iter_base_trees(&self) -> impl Iterator<Item = (PublicationId, &Tree)> {
@@ -259,6 +265,14 @@ impl CatalogState {
             return Err(Rejection::BatchMismatch { staged_count });
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
+        // A draft that was rebuilt from a snapshot knows of later commits, and could reject what this one accepts.
+        if self.has_conflict(
+            id,
+            &draft.describe_batch(&changes),
+            Footprint::depends_on_changes_of,
+        ) {
+            return self.record_conflict(id, publication);
+        }
         let (mut blobs, mut path_count) = (Vec::new(), 0);
         let is_archive = publication.provenance.is_archive;
         let mut removed_count = 0;
@@ -300,38 +314,26 @@ impl CatalogState {
             .ok_or(Rejection::DurabilityEpochChanged)
     }
 
-    /// Ends publication `id`, and makes those that overlap it conflict. That also follows a commit
-    /// without changes, which their delayed commits would otherwise undo. Those that its `confirmation`
-    /// overlaps partly are checked at their own commits.
+    /// Ends publication `id`, which has just got its number. Of the others, those conflict now that
+    /// could commit nothing, or whose drafts `footprint` has invalidated. The rest are checked at their commits.
     fn close_publication(
         &mut self,
         id: PublicationId,
         provenance: &Provenance,
-        confirmation: Option<&Confirmation>,
+        footprint: Footprint,
     ) {
         self.release_abandoned_publications(provenance);
         let publications = Arc::make_mut(&mut self.publications);
         publications.remove(&id);
         for other in publications.values_mut() {
-            if other.draft.is_some()
-                && is_conflict(&other.provenance, provenance)
-                && !confirmation.is_some_and(|own| own.overlaps_partly(Some(&other.provenance)))
-            {
+            if other.draft.as_ref().is_some_and(|draft| {
+                footprint.covers_prefix(other.provenance.prefix.as_ref())
+                    || draft.footprint.depends_on_changes_of(&footprint)
+            }) {
                 Arc::make_mut(other).discard_draft(Phase::Conflicted);
             }
         }
-    }
-
-    /// Makes the publications conflict whose commits would have been checked against `expired`.
-    pub(super) fn discard_drafts_before(&mut self, expired: &Confirmation) {
-        for (id, other) in Arc::make_mut(&mut self.publications) {
-            if other.draft.is_some()
-                && id.base_generation < expired.number
-                && expired.overlaps_partly(Some(&other.provenance))
-            {
-                Arc::make_mut(other).discard_draft(Phase::Conflicted);
-            }
-        }
+        Arc::make_mut(&mut self.records.commit_log).append(self.generation, id.nonce, footprint);
     }
 
     pub(super) fn commit_publication(&mut self, request: CommitRequest) -> Outcome {
@@ -355,10 +357,8 @@ impl CatalogState {
             return Err(Rejection::BatchMismatch { staged_count });
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
-        if self.may_undo_confirmation(id.base_generation, Some(&provenance), &draft) {
-            publication.discard_draft(Phase::Conflicted);
-            self.store_publication(id, publication)?;
-            return Err(self.describe_conflict(id));
+        if self.has_conflict(id, &draft.footprint, Footprint::conflicts_with) {
+            return self.record_conflict(id, publication);
         }
         let archive_changes = std::mem::take(&mut draft.archive_changes);
         let published_archive = (archive_changes.named.as_ref().or(prefix))
@@ -376,48 +376,53 @@ impl CatalogState {
                 });
                 self.archives.record_publish(&publish.prefix, &publish);
             }
-            let confirmation =
-                self.append_confirmation(id.nonce, Some(provenance.clone()), &publication.batches);
-            self.close_publication(id, &provenance, Some(&confirmation));
-            return Ok(confirmation.number);
+            self.append_confirmation(id.nonce, provenance.clone());
+            self.close_publication(id, &provenance, draft.footprint);
+            return Ok(self.generation);
         }
         if let Some(prefix) = prefix {
             let granted_prefix = limits.granted_prefix.as_ref().unwrap_or(prefix);
             draft.check_prefix_counts(&self.site, prefix, granted_prefix)?;
         }
-        if self.get_latest_date() >= limits.max_date {
-            return Err(Rejection::DateLimitReached);
+        let renewed_at = publication.renewed_at.min(MAX_CLOCK_TIME);
+        let date_time = match renewed_at > publication.opened_at + MAX_DATE_AGE {
+            true => renewed_at,
+            false => publication.opened_at,
+        };
+        let committed_at = self.start_duration();
+        draft.start_expiry_delays(committed_at);
+        let Ok(merged) = draft.merge_into(&self.site, date_time, &limits) else {
+            return self.record_conflict(id, publication);
+        };
+        if !draft.get_takedowns().is_empty() {
+            self.records.takedown_version = self.get_takedown_version() + 1;
         }
-        self.close_publication(id, &provenance, None);
+        self.update_lifted_blobs(draft.get_takedowns());
+        self.add_history_usage(&provenance.author, draft.history_usage);
+        let previous = std::mem::replace(&mut self.site, Arc::new(merged));
+        // `time` errs late, and `max_date` early.
+        let earliest_time = time.min(limits.max_date.saturating_sub(MAX_RELEASED_LEAD));
+        self.record_date_lead(previous.get_latest_date(), earliest_time);
+        self.advance_generation(id.nonce);
+        let lifts_takedown = draft.lifts_takedown();
+        self.close_publication(id, &provenance, draft.footprint);
         // The others have not reserved the blob that is no longer taken down.
-        if draft.lifts_takedown() {
+        if lifts_takedown {
             let others = Arc::make_mut(&mut self.publications).values_mut();
             for other in others.filter(|other| other.draft.is_some()) {
                 Arc::make_mut(other).discard_draft(Phase::Conflicted);
             }
         }
-        let renewed_at = publication.renewed_at.min(MAX_CLOCK_TIME);
-        let min_date = if renewed_at > publication.date + MAX_DATE_AGE {
-            renewed_at
-        } else {
-            0
-        };
-        let committed_at = self.start_duration();
-        draft.start_expiry_delays(committed_at);
-        self.update_lifted_blobs(draft.get_takedowns());
-        self.add_history_usage(&provenance.author, draft.history_usage);
-        let (previous_date, previous_tree) = (self.get_latest_date(), self.site.tree.clone());
-        self.site = Arc::new(draft.merge_into(&self.site, prefix, min_date, &limits));
-        // `time` errs late, and `max_date` early.
-        let earliest_time = time.min(limits.max_date.saturating_sub(MAX_DATE_LEAD));
-        self.record_date_lead(previous_date, earliest_time);
-        self.advance_generation(id.nonce);
         let generation = Generation {
             summary: GenerationSummary {
                 generation: self.generation,
                 published_at: time.min(MAX_CLOCK_TIME),
                 description,
-                change_count: (publication.batches.iter().map(|batch| batch.len() as u64)).sum(),
+                change_count: (publication.batches.iter().flat_map(|batch| batch.iter()))
+                    .filter(|change| {
+                        !matches!(change, Change::MarkCompared(_) | Change::MarkUncompared(_))
+                    })
+                    .count() as u64,
                 totals: self.get_totals(),
             },
             nonce: id.nonce,
@@ -425,7 +430,7 @@ impl CatalogState {
             published_archive,
             committed_at,
         };
-        self.append_generation(generation, &previous_tree, &archive_changes, &archive_grant);
+        self.append_generation(generation, &previous.tree, &archive_changes, &archive_grant);
         self.record_private_paths(&publication.batches);
         Ok(self.generation)
     }

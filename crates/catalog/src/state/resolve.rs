@@ -2,17 +2,18 @@
 //!
 //! A request path's *change date* is the latest `created` date of the nodes that its resolution
 //! visits. Whenever a generation changes the result, the first node at which the two resolutions
-//! diverge is new in that generation, so the change date exceeds every date served before. It is
+//! diverge is new in that generation, so the change date [exceeds](super::dates) every date served there before. It is
 //! therefore always safe as `Last-Modified`. Two records replace it with a better date:
 //! [`FileDate`](super::tree::FileDate) for a file's own path, and [`symlink_dates`](super::symlink_dates) for a path
 //! through a symlink that has a history.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use smallvec::SmallVec;
 use splitkey_store::BlobRef;
 
 use super::{
+    SubtreeSet,
     path::{push_component, split_path},
     site::Site,
     tree::{Child, Directory, Kind, Node},
@@ -37,7 +38,7 @@ pub struct ResolvedFile {
     /// date of all other content that the request path has had.
     pub last_modified: u64,
     /// Unix time of the publish that last changed how the request path resolves. It exceeds every
-    /// date that any path had before that publish.
+    /// date that the path was served with before that publish.
     pub changed_at: u64,
     /// `None` for a file that was published in catalog format 1.
     pub sha256: Option<[u8; 32]>,
@@ -47,9 +48,11 @@ pub struct ResolvedFile {
 
 #[derive(Clone)]
 pub struct Listing {
-    /// Unix time in seconds. It strictly increases whenever the request path's listing or the site's
-    /// settings change.
+    /// Unix time in seconds. Unless it is withheld, it strictly increases whenever the request path's
+    /// listing or the site's settings change.
     pub last_modified: u64,
+    /// While `last_modified` is withheld, the state's generation, which tells its listings apart. Otherwise zero.
+    pub revision: u64,
     site: Arc<Site>,
     path: Box<[u8]>,
     directory: Arc<Directory>,
@@ -84,6 +87,24 @@ impl ListingChild {
     }
 }
 
+/// A part of the tree that a resolution has read, by its path without symlinks.
+#[derive(Clone, Copy)]
+pub(super) enum Dependency<'a> {
+    /// A directory that it has passed through.
+    Entry(&'a [u8]),
+    /// A symlink that it has followed, or the path at which it has ended, whether or not that exists.
+    Subtree(&'a [u8]),
+}
+
+impl Dependency<'_> {
+    pub fn is_changed_by(self, paths: &SubtreeSet) -> bool {
+        match self {
+            Self::Entry(path) => paths.contains(path),
+            Self::Subtree(path) => paths.overlaps(path),
+        }
+    }
+}
+
 /// The part of a walk from its first symlink that is not transparent.
 #[derive(Clone)]
 pub(super) struct Detour {
@@ -100,7 +121,7 @@ pub(super) struct Detour {
 
 #[derive(Clone)]
 pub(super) struct Walk<'a> {
-    site: &'a Site,
+    pub site: &'a Site,
     /// From below the root to the current directory.
     directories: SmallVec<[Child; 8]>,
     file: Option<Child>,
@@ -109,6 +130,7 @@ pub(super) struct Walk<'a> {
     pub detour: Option<Detour>,
     /// Components that the walk may still follow.
     remaining_step_count: usize,
+    visit_dependency: Option<&'a dyn Fn(Dependency)>,
 }
 
 impl<'a> Walk<'a> {
@@ -121,6 +143,7 @@ impl<'a> Walk<'a> {
             symlink_count: 0,
             detour: None,
             remaining_step_count: usize::MAX,
+            visit_dependency: None,
         }
     }
 
@@ -171,7 +194,15 @@ impl<'a> Walk<'a> {
                 self.directories.pop()?;
                 continue;
             }
-            let node = self.get_directory().children.get(name)?;
+            let node = self.get_directory().children.get(name);
+            if let Some(visit) = self.visit_dependency {
+                let path = self.join_directories(name);
+                visit(match node.as_deref().and_then(Node::as_directory) {
+                    Some(_) => Dependency::Entry(&path),
+                    None => Dependency::Subtree(&path),
+                });
+            }
+            let node = node?;
             self.changed_at = self.changed_at.max(node.created);
             if let Some(detour) = &mut self.detour {
                 detour.changed_at = detour.changed_at.max(node.created);
@@ -199,15 +230,23 @@ impl<'a> Walk<'a> {
         (self.file.is_none() || !path.ends_with(b"/")).then_some(())
     }
 
-    fn begin_detour(&mut self, name: &[u8], symlink: &Node, depth: usize) {
-        let mut symlink_path = SmallVec::new();
+    /// Returns the path of `name` in the current directory, or that directory's if `name` is empty.
+    fn join_directories(&self, name: &[u8]) -> SmallVec<[u8; 64]> {
+        let mut path = SmallVec::new();
         for parent in &self.directories {
-            symlink_path.extend_from_slice(parent.key());
-            symlink_path.push(b'/');
+            path.extend_from_slice(parent.key());
+            path.push(b'/');
         }
-        symlink_path.extend_from_slice(name);
+        path.extend_from_slice(name);
+        if name.is_empty() {
+            path.pop();
+        }
+        path
+    }
+
+    fn begin_detour(&mut self, name: &[u8], symlink: &Node, depth: usize) {
         self.detour = Some(Detour {
-            symlink_path,
+            symlink_path: self.join_directories(name),
             suffix: Vec::new(),
             suffix_depth: depth,
             has_nested_symlink: false,
@@ -226,8 +265,38 @@ impl<'a> Walk<'a> {
 }
 
 impl Site {
-    /// `path` must have no `..` component.
-    pub fn resolve(self: &Arc<Self>, path: &[u8]) -> Option<Resolution> {
+    /// Visits what the resolution of `path` reads within `step_count` components. Returns the directory
+    /// at which it ends, if any.
+    pub fn visit_dependencies(
+        &self,
+        path: &[u8],
+        mut step_count: usize,
+        visit: &dyn Fn(Dependency),
+    ) -> Option<Arc<Directory>> {
+        let start = Walk {
+            visit_dependency: Some(visit),
+            ..Walk::start(self)
+        };
+        let walk = (start.follow_limited_path(path, &mut step_count))
+            .filter(|walk| walk.file.is_none())?;
+        visit(Dependency::Subtree(&walk.join_directories(b"")));
+        Some(walk.get_directory().clone())
+    }
+
+    /// Tells whether the response for the request path `path` has a dependency that satisfies `is_match`.
+    pub fn has_dependency(&self, path: &[u8], is_match: impl Fn(Dependency) -> bool) -> bool {
+        let has_match = Cell::new(false);
+        let visit = |dependency: Dependency| has_match.set(has_match.get() || is_match(dependency));
+        let directory = self.visit_dependencies(path, MAX_REQUEST_STEP_COUNT, &visit);
+        // A symlink is listed as its target, which may be anywhere in the tree.
+        if directory.is_some_and(|directory| directory.symlink_count > 0) {
+            visit(Dependency::Subtree(b""));
+        }
+        has_match.get()
+    }
+
+    /// `path` must have no `..` component. `generation` is that of this site.
+    pub fn resolve(self: &Arc<Self>, path: &[u8], generation: u64) -> Option<Resolution> {
         let mut step_count = MAX_REQUEST_STEP_COUNT;
         let walk = Walk::start(self).follow_limited_path(path, &mut step_count)?;
         if let Some((blob, node)) = walk.get_file() {
@@ -249,8 +318,10 @@ impl Site {
         } else {
             directory
         };
+        let last_modified = (walk.changed_at.max(scope.modified)).max(self.get_min_listing_date());
         Some(Resolution::Directory(Listing {
-            last_modified: (walk.changed_at.max(scope.modified)).max(self.get_min_listing_date()),
+            last_modified,
+            revision: generation * u64::from(self.is_withheld(last_modified)),
             site: self.clone(),
             path: path.into(),
             directory: directory.clone(),

@@ -18,6 +18,8 @@ pub(super) struct Site {
     /// Every target that a symlink at the path has had, including the current one.
     pub symlink_targets: Arc<SortedMap<CatalogPath, SymlinkTargets>>,
     pub symlink_dates: Arc<SortedMap<CatalogPath, Arc<SymlinkDates>>>,
+    /// Empty before catalog format 7.
+    pub symlink_index: super::symlink_index::SymlinkIndex,
     pub immutable_prefixes: PrefixSet,
     /// Where the publish of an archive may change nothing.
     pub holds: PrefixSet,
@@ -30,6 +32,11 @@ pub(super) struct Site {
     /// Zero, or after a loss of history a date above all that the lost generations can have had.
     /// No response has an earlier date.
     pub min_date: u64,
+    /// The date of the last commit that has put or removed a symlink. It is `u64::MAX` once a target has
+    /// left a directory that it names, because that directory's date then counts for paths outside it.
+    pub symlinks_changed_at: u64,
+    /// See [`dates`](super::dates). It can only be the latest date.
+    pub withheld_date: Option<u64>,
     pub migration: MigrationDates,
     /// The first date after the migration to catalog format 7, and then that of each change of the settings.
     pub epoch_dates: Arc<Vec<u64>>,

@@ -8,7 +8,8 @@
 //!   commit compares every such path that it changes.
 //! - Any other path has its change date. These can be infinitely many, so some are not compared.
 //!
-//! A record counts only while the path's change date is the recorded one.
+//! A record counts only while the path's change date is the recorded one. A [withheld](super::dates) date
+//! can stay the same across a change, so only direct paths, which are always compared, have records with it.
 //!
 //! A symlink is *tracked* while it has a map of such records. Without one, all of its paths have their
 //! change dates, so a commit that reaches its [`TrackingLimits`] can drop the maps that it has not
@@ -22,6 +23,7 @@ use super::{
     CatalogPath,
     history::HistoryQuery,
     limits::MAX_PREFIX_COUNT,
+    merge::is_same_subtree,
     path::push_component,
     resolve::{Detour, Walk},
     site::Site,
@@ -34,8 +36,8 @@ use super::{
 const MAX_STEP_COUNT: usize = 200_000;
 /// Symlinks to directories that are entered below the symlink itself. They can form loops.
 const MAX_NESTED_SYMLINK_COUNT: usize = 1;
-/// Components in the resolution of a tracked symlink's own path, which every commit repeats.
-const MAX_RESOLUTION_STEP_COUNT: usize = 64;
+/// Components in the resolution of a tracked symlink's own path.
+pub(super) const MAX_RESOLUTION_STEP_COUNT: usize = 64;
 /// The cost of a path that is compared by resolving it, besides its components.
 const STEPS_PER_RESOLVED_PATH: usize = 12;
 
@@ -93,11 +95,13 @@ impl Site {
     }
 
     /// Carries dates over from `old`, the site before the commit. `changed_paths` are those at
-    /// which the commit has put or removed a symlink that needs it.
+    /// which the commit has put or removed a symlink that needs it. Of the other tracked symlinks,
+    /// it compares the `affected` ones.
     pub fn update_symlink_dates(
         &mut self,
         old: &Self,
         changed_paths: &BTreeSet<CatalogPath>,
+        affected: &BTreeSet<CatalogPath>,
         limits: Option<TrackingLimits>,
     ) {
         let mut comparison = Comparison {
@@ -108,15 +112,20 @@ impl Site {
             counts_bytes: limits.as_ref().is_some_and(|limits| limits.counts_bytes),
             is_incomplete: false,
             records: Vec::new(),
+            nested_suffixes: Vec::new(),
         };
         let is_own = |path: &&CatalogPath| {
             (limits.as_ref()).is_none_or(|limits| limits.own_prefix.contains(path))
         };
         let (own_paths, other_paths): (Vec<_>, Vec<_>) =
-            (old.symlink_dates.iter().map(|(path, _)| path))
-                .filter(|path| !changed_paths.contains(*path))
-                .partition(is_own);
-        let mut tracked_count = own_paths.len();
+            affected.difference(changed_paths).partition(is_own);
+        let kept_paths = (old.symlink_dates.iter().map(|(path, _)| path))
+            .filter(|path| is_own(path) && !changed_paths.contains(*path));
+        let mut tracked_count = if changed_paths.is_empty() {
+            0
+        } else {
+            kept_paths.count()
+        };
         // Files come first, because the defaults of symlinks depend on their dates.
         for path in changed_paths {
             let node = self.tree.0.get_node(path.as_bytes());
@@ -142,15 +151,18 @@ impl Site {
                 Arc::make_mut(&mut self.symlink_dates).remove(path);
                 if !changed_paths.contains(path) {
                     // Listings behind the symlink may show other dates now.
-                    self.takedowns_changed_at =
-                        self.get_latest_date().max(old.get_latest_date() + 1);
+                    let next_date = old.create_date_rule(0, true).get_next_date(0);
+                    self.takedowns_changed_at = self.get_latest_date().max(next_date);
                 }
                 continue;
             };
-            if !records.is_empty()
+            if !(records.is_empty() && comparison.nested_suffixes.is_empty())
                 && let Some(dates) = Arc::make_mut(&mut self.symlink_dates).get_mut(path)
             {
                 let dates = Arc::make_mut(dates);
+                for suffix in &comparison.nested_suffixes {
+                    remove_withheld_records(dates, suffix, old);
+                }
                 for (suffix, record) in records {
                     dates.insert(suffix, record);
                 }
@@ -185,8 +197,22 @@ impl Site {
     fn set_file_date(&mut self, path: &[u8], date: FileDate) {
         if let Some(mut node) = self.tree.0.copy_node(path) {
             node.set_file_date(date);
+            if self.is_withheld(node.created) {
+                node.limit_file_date();
+            }
             Arc::make_mut(&mut self.tree.0).set_node(path, Some(node), 0);
         }
+    }
+}
+
+/// Removes the records at or below `suffix` whose change date `site` withholds.
+fn remove_withheld_records(dates: &mut SymlinkDates, suffix: &[u8], site: &Site) {
+    let start = [suffix, b"/"].concat();
+    let below = (dates.iter_after(&start[..])).take_while(|(key, _)| key.starts_with(&start));
+    let withheld = (dates.get_item(suffix).into_iter().chain(below))
+        .filter(|(_, record)| site.is_withheld(record.changed_at));
+    for key in Vec::from_iter(withheld.map(|(key, _)| key.clone())) {
+        dates.remove(&key);
     }
 }
 
@@ -202,6 +228,8 @@ struct Comparison<'a> {
     /// The comparison of the current symlink needed more steps than remained.
     is_incomplete: bool,
     records: Vec<(Box<[u8]>, SymlinkDate)>,
+    /// While a date is withheld, the suffixes of the current symlink that are symlinks themselves.
+    nested_suffixes: Vec<Vec<u8>>,
 }
 
 impl Comparison<'_> {
@@ -213,6 +241,7 @@ impl Comparison<'_> {
         path: &CatalogPath,
     ) -> Option<Vec<(Box<[u8]>, SymlinkDate)>> {
         self.is_incomplete = false;
+        self.nested_suffixes.clear();
         let [old_walk, new_walk] = [self.old, new].map(|site| {
             let mut step_count =
                 (self.remaining_total_step_count).map_or(usize::MAX, |_| MAX_RESOLUTION_STEP_COUNT);
@@ -249,8 +278,11 @@ impl Comparison<'_> {
 
     fn compare_walks(&mut self, old: Option<&Walk>, new: &Walk, nested_count: usize) {
         let get_change_date = |walk: &Walk| Some(walk.detour.as_ref()?.changed_at);
-        let unchanged =
-            old.filter(|old| new.detour.is_some() && get_change_date(old) == get_change_date(new));
+        let unchanged = old.filter(|old| {
+            get_change_date(new).is_some_and(|date| {
+                get_change_date(old) == Some(date) && !self.old.is_withheld(date)
+            })
+        });
         match (unchanged, new.get_file()) {
             (Some(_), Some(_)) => {}
             (None, Some(_)) => self.compare_files(old, new),
@@ -263,16 +295,20 @@ impl Comparison<'_> {
     fn compare_changed_children(&mut self, old: &Walk, new: &Walk, nested_count: usize) {
         let (old_directory, new_directory) = (old.get_directory(), new.get_directory());
         let count_steps = || (old_directory.children.len() + new_directory.children.len()) / 32;
-        if old_directory.modified == new_directory.modified || !self.charge_steps(count_steps) {
+        let is_unchanged = old_directory.modified == new_directory.modified
+            && !self.old.is_withheld(new_directory.modified);
+        if is_unchanged || !self.charge_steps(count_steps) {
             return;
         }
         let get_dates = |node: &Node| (node.created, node.get_modified());
         for pair in old_directory.children.zip_unshared(&new_directory.children) {
             let (name, old_node, new_node) = pair.as_parts();
             // Sharing differs between origins, so an unchanged child must cost no step.
-            if let Some(node) =
-                new_node.filter(|node| old_node.map(get_dates) != Some(get_dates(node)))
-            {
+            if let Some(node) = new_node.filter(|node| {
+                old_node.map(get_dates) != Some(get_dates(node))
+                    || (self.old.is_withheld(node.get_modified())
+                        && !is_same_subtree(old_node, new_node))
+            }) {
                 self.compare_child(Some(old), new, (name, node), nested_count);
             }
         }
@@ -313,6 +349,14 @@ impl Comparison<'_> {
         // Below a former symlink, a new one has a comparison of its own.
         if node.is_symlink() && new.detour.is_none() {
             return;
+        }
+        if let Some(detour) = &new.detour
+            && node.is_symlink()
+            && self.old.withheld_date.is_some()
+        {
+            let mut suffix = detour.suffix.clone();
+            push_component(&mut suffix, name);
+            self.nested_suffixes.push(suffix);
         }
         if (node.is_symlink() || nested_count > 0) && !self.take_steps(1) {
             return;
@@ -363,7 +407,13 @@ impl Comparison<'_> {
         } else {
             changed_at
         });
-        if date != detour.get_default_date(file) {
+        let needs_record = match detour.has_nested_symlink {
+            true if new.site.is_withheld(changed_at) => false,
+            // It replaces the record of an earlier change with the same date.
+            false if self.old.is_withheld(changed_at) => true,
+            _ => date != detour.get_default_date(file),
+        };
+        if needs_record {
             self.records
                 .push((detour.suffix[..].into(), SymlinkDate { changed_at, date }));
         }

@@ -21,10 +21,14 @@ use crate::{
 
 fn format_listing_etag(root: &str, listing: &Listing) -> String {
     // `v2` is the version of the markup, which changes with no new date.
-    match root {
-        "" => format!("listing-v2-{}", listing.last_modified),
-        root => format!("listing-v2-{}-{}", listing.last_modified, hex::encode(root)),
+    let mut etag = format!("listing-v2-{}", listing.last_modified);
+    if listing.revision > 0 {
+        etag += &format!(".{}", listing.revision);
     }
+    if !root.is_empty() {
+        etag += &format!("-{}", hex::encode(root));
+    }
+    etag
 }
 
 /// The file that a directory's URL serves.
@@ -119,19 +123,19 @@ impl Selection<'_> {
 
     fn serve_listing(&self, root: &str, listing: Listing) -> Response {
         let etag = format_listing_etag(root, &listing);
-        let has_unique_markup = self.state.has_unique_listing_markup();
+        let has_own_date = self.state.has_unique_listing_markup() && listing.revision == 0;
         let validators = Validators {
             etag: etag.as_bytes(),
             last_modified: to_http_date(listing.last_modified),
             // In catalog format 2, a change of the settings advanced no date.
-            is_date_unique: has_unique_markup
+            is_date_unique: has_own_date
                 && (self.state.get_settings_date() > 0
                     || self.state.get_site_settings().is_empty()),
             // wget needs a 200 for a complete copy too: it follows no link after a 304.
             ignores_copy_date: (self.client)
                 .intersects(Capabilities::COMPARES_SIZE | Capabilities::FOLLOWS_LINKS),
             is_copy_complete: false,
-            omits_date: !has_unique_markup,
+            omits_date: !has_own_date,
         };
         self.respond_conditionally(&validators, |range_version| {
             // A listing is always sent whole, but wget resumes from a 200 by skipping its first bytes.

@@ -199,6 +199,7 @@ impl Selection<'_> {
     pub(super) fn serve_representation(&self, representation: Representation) -> Response {
         let (request, file) = (self.request, &representation.file);
         let mut etag_buffer = [0; 64];
+        let is_date_withheld = self.state.get_withheld_date() == Some(file.last_modified);
         let mut validators = Validators {
             etag: &format_etag(
                 &file.blob,
@@ -206,7 +207,7 @@ impl Selection<'_> {
                 &mut etag_buffer,
             ),
             last_modified: to_http_date(file.last_modified),
-            is_date_unique: representation.is_date_unique,
+            is_date_unique: representation.is_date_unique && !is_date_withheld,
             // A download that was cut in the second of the file's date leaves a copy with that date.
             ignores_copy_date: self.client.contains(Capabilities::COMPARES_SIZE)
                 && file.last_modified + CLOCK_MARGIN
@@ -222,6 +223,7 @@ impl Selection<'_> {
                     || (self.state.get_undated_settings_end())
                         .is_some_and(|date| has_copy_before(request, date + COMMIT_MARGIN))),
         };
+        validators.omits_date |= is_date_withheld;
         // After a 200 or a 206, wget would append the end of the file to a shorter copy of its date.
         let may_be_other_file = validators.ignores_copy_date
             && request.if_none_match.is_empty()

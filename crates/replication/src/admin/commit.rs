@@ -1,4 +1,4 @@
-//! The commit of a publication: counting its blobs' copies, and pacing it by the clock.
+//! The commit of a publication: counting its blobs' copies, and bounding its dates by the clock.
 
 use std::{
     collections::HashMap,
@@ -9,9 +9,10 @@ use std::{
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::Commit;
 use splitkey_catalog::{
-    Command,
+    CatalogState, Command,
     state::{
-        CatalogPath, CommitLimits, CommitRequest, MAX_DATE_LEAD, Rejection, sanitize_description,
+        CatalogPath, CommitLimits, CommitRequest, FormatVersion, MAX_DATE_LEAD, MAX_RELEASED_LEAD,
+        Rejection, sanitize_description,
     },
 };
 use splitkey_link::PeerIdentity;
@@ -22,11 +23,11 @@ use crate::clock::read_time_bounds;
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
-/// Each commit advances dates by a second, so a pause lets the clock catch up. It is bounded,
+/// Where a commit's date is too far ahead, a pause lets the clock catch up. It is bounded,
 /// because a wrong clock must not stop publishing.
 const MAX_COMMIT_DELAY_SECONDS: u64 = 2;
 
-/// Orders the commits that wait for the clock. Each author has one position at a time.
+/// Orders the commits that wait for the clock in catalog format 6. Each author has one position at a time.
 #[derive(Default)]
 pub(crate) struct CommitQueue {
     author_locks: parking_lot::Mutex<HashMap<String, Arc<Mutex<()>>>>,
@@ -40,6 +41,16 @@ impl CommitQueue {
             author_lock.lock_owned().await,
             self.commit_lock.lock().await,
         )
+    }
+}
+
+/// Returns the seconds by which a commit may release dates ahead of the Unix time `time`. After a loss of
+/// history every date is ahead, and would otherwise be withheld.
+fn get_max_date_lead(state: &CatalogState, time: u64) -> u64 {
+    let is_ahead = state.get_history_loss_date() > time;
+    match is_ahead || state.get_format_version() < FormatVersion::SEVENTH {
+        true => MAX_DATE_LEAD,
+        false => MAX_RELEASED_LEAD,
     }
 }
 
@@ -78,7 +89,8 @@ pub(crate) async fn commit_publication(
 
     // In catalog format 6, durations count from this time, so it must not be too early.
     let get_commit_time = || time.latest + started_at.elapsed().as_secs();
-    let get_max_date = || time.earliest + clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD;
+    let max_lead = get_max_date_lead(&state, time.earliest);
+    let get_max_date = || time.earliest + clocks_read_at.elapsed().as_secs() + max_lead;
     let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
     let granted_prefixes = peer
         .and_then(PeerIdentity::get_prefixes)
@@ -98,6 +110,13 @@ pub(crate) async fn commit_publication(
             ..CommitLimits::default()
         },
     };
+    // Right after a loss of history, even a first change would have its date withheld. Commits share this wait.
+    if max_lead == MAX_DATE_LEAD
+        && state.get_format_version() >= FormatVersion::SEVENTH
+        && state.get_withheld_date().is_none()
+    {
+        wait_for_next_date(&state, &mut request, get_max_date).await;
+    }
     if let Some(generation) =
         propose_commit(replicator, peer, request.clone(), view.voters_version).await?
     {
@@ -106,11 +125,8 @@ pub(crate) async fn commit_publication(
     let author = provenance.map_or("", |provenance| &provenance.author);
     let _locks = replicator.0.commit_queue.acquire_locks(author).await;
     loop {
-        let next_date = catalog.read_barrier().await?.get_latest_date() + 1;
-        let delay = next_date.saturating_sub(get_max_date());
-        sleep(Duration::from_secs(delay.min(MAX_COMMIT_DELAY_SECONDS))).await;
-        // Of the commits that have waited for `next_date`, on any origin, only the first gets it.
-        request.limits.max_date = get_max_date().max(next_date);
+        // Of the commits that have waited for one date, on any origin, only the first gets it.
+        wait_for_next_date(&*catalog.read_barrier().await?, &mut request, get_max_date).await;
         request.time = get_commit_time();
         if let Some(generation) =
             propose_commit(replicator, peer, request.clone(), view.voters_version).await?
@@ -120,7 +136,19 @@ pub(crate) async fn commit_publication(
     }
 }
 
-/// Returns `None` if the catalog's latest date has reached the request's `max_date`.
+/// Waits for the clock, and raises the `max_date` of `request` past the latest date of `state`.
+async fn wait_for_next_date(
+    state: &CatalogState,
+    request: &mut CommitRequest,
+    get_max_date: impl Fn() -> u64,
+) {
+    let next_date = state.get_latest_date() + 1;
+    let delay = next_date.saturating_sub(get_max_date());
+    sleep(Duration::from_secs(delay.min(MAX_COMMIT_DELAY_SECONDS))).await;
+    request.limits.max_date = get_max_date().max(next_date);
+}
+
+/// Returns `None` if, in catalog format 6, the latest date has reached the request's `max_date`.
 async fn propose_commit(
     replicator: &Replicator,
     peer: Option<&PeerIdentity>,

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod membership_history;
+mod open_changes;
 mod regions;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};

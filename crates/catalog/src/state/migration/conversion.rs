@@ -74,7 +74,6 @@ impl FrozenState {
             lineage: fourth.lineage,
             skipped_generations: fifth.skipped_generations,
             confirmations: fifth.confirmations,
-            immutability_confirmations: sixth.immutability_confirmations,
             withdrawals: fifth.withdrawals,
             history_usage: fifth.history_usage,
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::state::{CatalogState, MAX_CLOCK_TIME, site::MigrationDates};
+use crate::state::{
+    CatalogState, MAX_CLOCK_TIME, dates::leaves_named_directory, site::MigrationDates,
+};
 
 impl CatalogState {
     /// Until the migration retires them, returns a date after all that undated settings may have given a URL.
@@ -29,5 +31,16 @@ impl CatalogState {
         };
         let site = Arc::make_mut(&mut self.site);
         (site.migration, site.epoch_dates) = (dates, Arc::new(vec![latest_date + 1]));
+        // Until now, every commit has followed the latest date.
+        let mut targets = site
+            .symlink_targets
+            .iter()
+            .flat_map(|(_, targets)| targets.iter());
+        site.symlinks_changed_at = match targets.any(|(target, ())| leaves_named_directory(target))
+        {
+            true => u64::MAX,
+            false => latest_date,
+        };
+        site.update_symlink_index(&Default::default(), &site.list_tracked_symlinks());
     }
 }

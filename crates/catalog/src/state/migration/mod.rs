@@ -5,6 +5,7 @@
 //! makes that view the state, and only the live state machine applies commands from then on.
 
 mod command_formats;
+mod commit_log;
 mod conversion;
 mod dates;
 mod frozen;
@@ -82,6 +83,7 @@ impl CatalogState {
             // that the conversion does not make conflict.
             let _ = Arc::make_mut(&mut state).apply(Command::RaiseFormat(FormatVersion::SIXTH));
             *self = Self::from_frozen(state.clone());
+            self.records.commit_log = Arc::new(self.convert_commit_log());
             (self.history, self.earlier_format) = (Arc::new(state.convert_history()), None);
             self.record_migration_dates();
             self.rebuild_drafts(state.clone_base_trees());

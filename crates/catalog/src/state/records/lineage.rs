@@ -71,6 +71,7 @@ impl CatalogState {
             .get(&number)
             .map(|own| own.nonce))
         .or_else(|| Some(self.get_confirmation(number)?.nonce))
+        .or_else(|| self.records.commit_log.find_nonce(number))
     }
 
     /// Tells whether this state retains the last commit of `earlier`, which proves its descent.

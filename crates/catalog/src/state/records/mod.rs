@@ -8,12 +8,14 @@ mod authorization;
 pub mod bucket;
 pub mod clients;
 mod cluster_identity;
+pub mod commit_log;
 pub mod confirmations;
 pub mod date_leads;
 pub mod edge_roster;
 pub mod history_usage;
 mod lifted_blobs;
 pub mod lineage;
+pub mod open_changes;
 pub mod placements;
 pub mod private_paths;
 pub mod read_groups;
@@ -45,6 +47,7 @@ pub(super) struct Records {
     pub placements: placements::Placements,
     pub edge_roster: Arc<edge_roster::EdgeRoster>,
     pub read_groups: ReadGroups,
+    pub open_changes: open_changes::OpenChanges,
     pub revoked_edges: Arc<BTreeSet<String>>,
     pub last_requests: request_order::LastRequests,
     pub request_authors: request_order::RequestAuthors,
@@ -57,6 +60,8 @@ pub(super) struct Records {
     // Blobs.
     /// See [`CatalogState::get_durability_epoch`].
     pub durability_epoch: u64,
+    /// A lower bound of [`CatalogState::get_takedown_version`].
+    pub takedown_version: u64,
     pub lifted_blobs: Arc<BTreeSet<BlobRef>>,
     pub repeated_uploads: Arc<BTreeSet<BlobRef>>,
     pub bucket: bucket::BucketState,
@@ -66,8 +71,7 @@ pub(super) struct Records {
     /// The numbers that the first commit after each loss of history has skipped.
     pub skipped_generations: Arc<Vec<Range<u64>>>,
     pub confirmations: confirmations::Confirmations,
-    /// The numbers of the confirmations that name an immutable or mutable prefix among their uncompared paths.
-    pub immutability_confirmations: Arc<BTreeSet<u64>>,
+    pub commit_log: Arc<commit_log::CommitLog>,
     pub withdrawals: private_paths::Withdrawals,
     /// By author.
     pub history_usage: Arc<BTreeMap<String, HistoryUsage>>,
@@ -105,6 +109,7 @@ pub enum ExtensionCommand {
     ChangeBlocks(splitkey_network::BlockChange),
     Roster(edge_roster::RosterCommand),
     Bucket(bucket::BucketCommand),
+    OpenChanges(open_changes::OpenChangeCommand),
 }
 
 impl ExtensionCommand {
@@ -121,6 +126,8 @@ impl ExtensionCommand {
             | Self::RecordRepeatedUploads(_) => false,
             // Edges and origins follow the blocks without a barrier.
             Self::ChangeBlocks(_) => false,
+            // An open change takes the place of the `Prepare`.
+            Self::OpenChanges(_) => false,
             Self::SetClientRules(_) => true,
             Self::Authorized { command, .. } => command.needs_prepare(),
             Self::Ordered(ordered) => {
@@ -156,6 +163,7 @@ impl CatalogState {
             ExtensionCommand::Bucket(command) => self.apply_bucket_command(command),
             ExtensionCommand::Roster(command) => self.apply_roster_command(command),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
+            ExtensionCommand::OpenChanges(command) => self.apply_open_change_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),
             ExtensionCommand::SetSiteSettings { text, roots } => {

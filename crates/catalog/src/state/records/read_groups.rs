@@ -57,6 +57,8 @@ impl Command {
             Self::Timed(_, command) => command.needs_prepare(),
             // A revocation is acknowledged after its commit, and a recovery has stopped all groups.
             Self::Revoke { .. } | Self::RecordHistoryLoss { .. } => false,
+            // An origin that lacks it only withholds the date for longer.
+            Self::ReleaseDate(_) => false,
             Self::Begin { .. }
             | Self::BeginScoped { .. }
             | Self::Abandon { .. }

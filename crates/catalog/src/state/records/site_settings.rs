@@ -221,7 +221,7 @@ impl CatalogState {
         }
         history.changed_at = date;
         let site = Arc::make_mut(&mut self.site);
-        site.settings_changed_at = date;
+        (site.settings_changed_at, site.withheld_date) = (date, None);
         Arc::make_mut(&mut site.epoch_dates).push(date);
         self.records.settings.text = update.text;
         Ok(self.generation)

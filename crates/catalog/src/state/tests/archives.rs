@@ -4,7 +4,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 
 use super::{snapshots::generate_command, *};
 
-fn list_entries(tree: &Tree) -> Vec<(CatalogPath, Option<Entry>)> {
+pub(super) fn list_entries(tree: &Tree) -> Vec<(CatalogPath, Option<Entry>)> {
     let (root, mut entries) = (CatalogPath::default(), Vec::new());
     let _ = tree.visit_differences(&Tree::default(), &root, &root, |path, entry| {
         entries.push((path, entry));

@@ -115,7 +115,7 @@ fn draft_of_the_first_format_commits_after_the_listing_dates_advance() {
 }
 
 /// Returns a prefix, and changes below it with modification times around the clock's.
-fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>) {
+pub(super) fn generate_scoped_changes(random: &mut StdRng) -> (&'static str, Arc<[Change]>) {
     let prefix = *["", "a", "b", "c", "a/a", "a/b"].choose(random).unwrap();
     let changes = [0, 1, 2].map(|_| generate_changes(random)).concat();
     let changes = (changes.into_iter())

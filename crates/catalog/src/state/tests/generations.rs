@@ -57,10 +57,12 @@ fn expired_generation_between_retained_ones_still_prevents_a_stale_publication()
         state.publish_below(prefix, changes);
     }
     (state.apply(create_expiry("b", 2))).unwrap();
+    assert!(is_conflict(
+        state.begin_scoped(1, Some("b"), NOW).map(|_| 0)
+    ));
+    assert!(state.begin_scoped(1, Some("c"), NOW).is_ok());
     assert_eq!(
-        state
-            .begin_scoped(1, Some("b"), NOW)
-            .or(state.begin_scoped(1, Some("c"), NOW)),
-        Err(Rejection::GenerationNotRetained(2))
+        ["b", "b/x", "", "c"].map(|prefix| state.is_unchanged_since(1, Some(&parse_path(prefix)))),
+        [false, false, false, true]
     );
 }

@@ -39,8 +39,8 @@ fn rejected_publications_do_not_invalidate_the_blob_count_of_another() {
 }
 
 #[test]
-fn only_one_commit_gets_the_last_allowed_date() {
-    let mut state = CatalogState::new();
+fn only_one_commit_of_the_sixth_format_gets_the_last_allowed_date() {
+    let mut state = create_state_in(FormatVersion::SIXTH);
     state.publish_below("a", "a/x=1");
     let limits = CommitLimits {
         max_date: NOW + 1,

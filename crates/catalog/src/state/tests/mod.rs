@@ -10,6 +10,7 @@ use super::*;
 
 mod archives;
 mod commits;
+mod conflicts;
 mod dates;
 mod elapsed_time;
 mod generations;
@@ -18,6 +19,7 @@ mod lineage;
 mod quotas;
 mod scopes;
 mod snapshots;
+mod withheld_dates;
 
 const NOW: u64 = 1_800_000_000;
 
@@ -251,10 +253,7 @@ fn repeated_or_delayed_commit_never_undoes_a_later_publish() {
             oldest_retained: u64::MAX,
         })
         .unwrap();
-    assert_eq!(
-        state.apply(state.build_commit(winner)),
-        Err(Rejection::GenerationNotRetained(2))
-    );
+    assert_eq!(state.apply(state.build_commit(winner)), Ok(2));
     assert_eq!(state.get_file("a").unwrap().blob, hash_content("4"));
 }
 

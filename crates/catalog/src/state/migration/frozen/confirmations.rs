@@ -38,7 +38,6 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Confirm
             provenance,
             confirmed_generation,
             uncompared_paths,
-            compared_paths: Box::default(),
         })
     };
     Ok(Arc::new(
@@ -104,7 +103,6 @@ impl FrozenState {
             provenance,
             confirmed_generation,
             uncompared_paths: uncompared_paths.collect(),
-            compared_paths: Box::default(),
         });
         let confirmations = Arc::make_mut(&mut self.extensions_v5.confirmations);
         confirmations.push_back(confirmation.clone());

@@ -513,7 +513,12 @@ impl Draft {
         if self.is_opened_in_fifth_format {
             merged.set_dates_below_former_symlinks(current, &self.conditional_dates);
         }
-        merged.update_symlink_dates(current, &symlink_paths, limits);
+        merged.update_symlink_dates(
+            current,
+            &symlink_paths,
+            &current.list_tracked_symlinks(),
+            limits,
+        );
         merged
     }
 }

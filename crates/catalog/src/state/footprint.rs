@@ -1,0 +1,150 @@
+//! The paths that a command has compared and changed, and the rule for conflicts.
+//!
+//! Of two concurrent commands, the later to commit conflicts if either changes a path that the other
+//! has compared or changed. So it neither undoes what the first has confirmed nor acts on what that
+//! has replaced. Each set can err only toward more conflicts.
+
+use serde::{Deserialize, Serialize};
+
+use super::{CatalogPath, Change, SubtreeSet};
+
+/// Bytes of the compared paths, and of the changed ones. Past this, their parents stand for them.
+pub const MAX_COMPARED_SIZE: usize = 128 << 10;
+/// Bytes of the uncompared paths. Further ones count as compared.
+const MAX_UNCOMPARED_SIZE: usize = 4096;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Footprint {
+    /// Contains all of the other paths. `None` is for takedowns, which name no path.
+    pub prefix: Option<CatalogPath>,
+    /// See [`Change::MarkCompared`]. Without any, the whole prefix is compared.
+    compared: SubtreeSet,
+    /// See [`Change::MarkUncompared`].
+    uncompared: Vec<CatalogPath>,
+    /// A new directory counts with all below it.
+    pub changed: SubtreeSet,
+    /// It has compared whether some prefix is immutable, which is no comparison of the paths there.
+    names_immutability: bool,
+    changes_immutability: bool,
+}
+
+impl Footprint {
+    pub fn new(prefix: Option<CatalogPath>) -> Self {
+        Self {
+            prefix,
+            ..Self::default()
+        }
+    }
+
+    /// For a command of which only the prefix is known.
+    pub fn for_whole_prefix(prefix: Option<CatalogPath>) -> Self {
+        Self {
+            changed: prefix.clone().map(SubtreeSet::from).unwrap_or_default(),
+            names_immutability: true,
+            changes_immutability: true,
+            ..Self::new(prefix)
+        }
+    }
+
+    /// Returns a footprint that contains this one, and has no path but the prefix.
+    pub fn widen_to_prefix(&self) -> Self {
+        let mut widened = Self::for_whole_prefix(self.prefix.clone());
+        widened.changes_immutability = self.changes_immutability;
+        if self.changed.is_empty() {
+            widened.changed = SubtreeSet::default();
+        }
+        widened
+    }
+
+    /// Returns the bytes that [`Self::widen_to_prefix`] frees, or more.
+    pub fn measure_paths(&self) -> usize {
+        self.compared.get_size() + self.changed.get_size() + self.measure_uncompared_paths()
+    }
+
+    fn measure_uncompared_paths(&self) -> usize {
+        self.uncompared
+            .iter()
+            .map(CatalogPath::measure_memory)
+            .sum()
+    }
+
+    /// Records what `change` says about the command's comparison.
+    pub fn record_comparison(&mut self, change: &Change) {
+        match change {
+            Change::MarkCompared(path) => self.compared.insert(path, MAX_COMPARED_SIZE),
+            // The first path that does not fit is kept, so that no later one is: it may depend on an earlier one.
+            Change::MarkUncompared(path)
+                if self.measure_uncompared_paths() < MAX_UNCOMPARED_SIZE =>
+            {
+                self.uncompared.push(path.clone())
+            }
+            Change::SetImmutable(..) => self.names_immutability = true,
+            _ => {}
+        }
+    }
+
+    /// Records a change at or below `path`. A new parent of the prefix counts as the prefix.
+    pub fn record_change(&mut self, path: &CatalogPath) {
+        // A path sorts after its ancestors.
+        let path = self.prefix.as_ref().map_or(path, |prefix| prefix.max(path));
+        self.changed.insert(path, MAX_COMPARED_SIZE);
+    }
+
+    pub fn record_immutability_change(&mut self, prefix: &CatalogPath) {
+        self.changes_immutability = true;
+        self.record_change(prefix);
+    }
+
+    /// Takedowns overlap each other, so that a delayed commit cannot undo a later one.
+    pub fn overlaps_prefix(&self, prefix: Option<&CatalogPath>) -> bool {
+        are_overlapping(self.prefix.as_ref(), prefix)
+    }
+
+    /// Tells whether it conflicts with every change at `prefix`.
+    pub fn covers_prefix(&self, prefix: Option<&CatalogPath>) -> bool {
+        let Some((own, prefix)) = self.prefix.as_ref().zip(prefix) else {
+            return self.overlaps_prefix(prefix);
+        };
+        self.changed.contains(prefix.as_bytes())
+            || (own.contains(prefix)
+                && (self.compared.is_empty() || self.compared.contains(prefix.as_bytes()))
+                && !self.uncompared.iter().any(|path| path.overlaps(prefix)))
+    }
+
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.overlaps_prefix(other.prefix.as_ref())
+            && (self.prefix.is_none()
+                || self.depends_on_changes_of(other)
+                || self.has_compared(&other.changed)
+                || other.has_compared(&self.changed)
+                || (other.names_immutability && self.changes_immutability))
+    }
+
+    /// Tells whether `other` has changed state with which this command's own changes were applied.
+    pub fn depends_on_changes_of(&self, other: &Self) -> bool {
+        self.overlaps_prefix(other.prefix.as_ref())
+            && (self.changed.intersects(&other.changed)
+                || (self.names_immutability && other.changes_immutability))
+    }
+
+    fn has_compared(&self, paths: &SubtreeSet) -> bool {
+        let whole_prefix;
+        let compared = match &self.prefix {
+            Some(prefix) if self.compared.is_empty() => {
+                whole_prefix = SubtreeSet::from(prefix.clone());
+                &whole_prefix
+            }
+            _ => &self.compared,
+        };
+        // The entries of an uncompared path's parents are compared.
+        let is_uncompared = |path: &CatalogPath| {
+            self.uncompared.iter().any(|own| own.contains(path))
+                && !(self.uncompared.iter()).any(|own| own != path && path.contains(own))
+        };
+        !compared.iter_intersection(paths).all(is_uncompared)
+    }
+}
+
+pub(super) fn are_overlapping(left: Option<&CatalogPath>, right: Option<&CatalogPath>) -> bool {
+    (left.zip(right)).map_or(left == right, |(left, right)| left.overlaps(right))
+}
