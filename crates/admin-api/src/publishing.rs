@@ -226,6 +226,8 @@ define_requests! {
     "last-publishes": GetLastPublishes {} -> BTreeMap<CatalogPath, Option<LastPublish>>;
     "archive-summaries": GetArchiveSummaries {} -> Vec<ArchiveSummary>;
     "generation-archives": GetGenerationArchives { generation: u64 } -> GenerationArchives;
+    /// Tells whether uploads go to a bucket. Release 0.4.0 lacks it.
+    "writes-to-bucket": WritesToBucket {} -> bool;
 }
 
 impl FindAbsent {

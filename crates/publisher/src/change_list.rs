@@ -127,7 +127,8 @@ impl ChangeList {
 
     fn parse_path(&self, line: &[u8]) -> Result<CatalogPath> {
         let path = CatalogPath::parse(line)?;
-        let below_root = (self.roots.iter().filter(|_| line.starts_with(b"/")))
+        let is_absolute = line.starts_with(b"/") || line.starts_with(b"s3://");
+        let below_root = (self.roots.iter().filter(|_| is_absolute))
             .find_map(|root| root.strip_from(path.as_bytes()));
         Ok(self.prefix.join(below_root.unwrap_or(path.as_bytes()))?)
     }
@@ -159,6 +160,10 @@ impl ChangeList {
     /// Returns the names in `directory` that the publish reads.
     pub(super) fn iter_names(&self, directory: &CatalogPath) -> impl Iterator<Item = &[u8]> {
         (self.names.get(directory).into_iter().flatten()).map(|name| &name[..])
+    }
+
+    pub(super) fn iter_relative_written_paths(&self) -> impl Iterator<Item = &[u8]> {
+        (self.written.iter()).filter_map(|path| self.prefix.strip_from(path.as_bytes()))
     }
 
     pub(super) fn is_removed(&self, path: &CatalogPath) -> bool {

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io::{self, Read},
+    io::{self, Read, Write},
     ops::Range,
     os::unix::{ffi::OsStrExt, fs::FileExt},
     path::{Path, PathBuf},
@@ -23,7 +23,7 @@ use splitkey_store::{BlobHash, BlobRef};
 use super::{
     cache_file::{find_cache_path, write_cache_file},
     create_progress_bar,
-    source::{SourceDirectory, SourceEntry},
+    source::{SourceDirectory, SourceEntry, SourceFile, copy_files},
 };
 
 /// A write within one timestamp tick of the previous one leaves a file's version unchanged, so a
@@ -160,21 +160,15 @@ impl Hasher {
         let mut outcome = Ok(());
         for round in uncached.chunks(FILES_PER_ROUND) {
             let newest_stable_time = get_unix_time() as i64 - TIMESTAMP_TICK_SECONDS - 1;
-            let hashes = Vec::from_par_iter(round.par_iter().with_max_len(16).map(|file| {
-                let (version, directory_index, child_index) = *file;
-                let directory = &directories[directory_index];
-                let file = directory.get_file(&directory.children[child_index]);
-                file.read_unchanged(|file| {
-                    let (hash, sha256) = rayon::join(
-                        || hash_file(file, version.size, &progress),
-                        || {
-                            self.computes_sha256
-                                .then(|| compute_sha256(file, version.size))
-                        },
-                    );
-                    Ok((hash?, sha256.transpose()?))
-                })
-            }));
+            let hash_round = || {
+                Vec::from_par_iter(round.par_iter().with_max_len(16).map(|file| {
+                    let (_, directory_index, child_index) = *file;
+                    let directory = &directories[directory_index];
+                    let file = directory.get_file(&directory.children[child_index]);
+                    compute_hashes(&file, self.computes_sha256, &progress)
+                }))
+            };
+            let hashes = run_on_read_threads(&directories[0], hash_round);
             for (&(version, directory_index, child_index), hash) in round.iter().zip(hashes) {
                 let Ok((hash, sha256)) = hash.map_err(|error| outcome = Err(error)) else {
                     continue;
@@ -230,16 +224,59 @@ impl Hasher {
     }
 }
 
-fn compute_sha256(file: &File, size: u64) -> io::Result<[u8; 32]> {
-    let mut context = digest::Context::new(&digest::SHA256);
-    let mut buffer = vec![0; size.min(READ_SIZE) as usize];
-    for offset in (0..size).step_by(READ_SIZE as usize) {
-        buffer.truncate((size - offset) as usize);
-        file.read_exact_at(&mut buffer, offset)?;
-        context.update(&buffer);
+fn run_on_read_threads<T: Send>(directory: &SourceDirectory, read: impl FnOnce() -> T + Send) -> T {
+    match &directory.bucket {
+        Some(bucket) => bucket.thread_pool.install(read),
+        None => read(),
     }
+}
+
+/// Passes all that is written to a function.
+struct ChunkWriter<F>(F);
+
+impl<F: FnMut(&[u8])> Write for ChunkWriter<F> {
+    fn write(&mut self, chunk: &[u8]) -> io::Result<usize> {
+        self.0(chunk);
+        Ok(chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Also passes the content to `visit_chunk`.
+fn compute_sha256(file: &SourceFile, mut visit_chunk: impl FnMut(&[u8])) -> Result<[u8; 32]> {
+    let mut context = digest::Context::new(&digest::SHA256);
+    let mut output = ChunkWriter(|chunk: &[u8]| {
+        context.update(chunk);
+        visit_chunk(chunk);
+    });
+    copy_files(std::slice::from_ref(file), &mut output, drop)?;
     let hash = context.finish();
     Ok(std::array::from_fn(|index| hash.as_ref()[index]))
+}
+
+/// Reads a large local file on several threads, and anything else once.
+fn compute_hashes(
+    file: &SourceFile,
+    needs_sha256: bool,
+    progress: &ProgressBar,
+) -> Result<(BlobHash, Option<[u8; 32]>)> {
+    let size = file.version.size;
+    if file.bucket.is_some() || (needs_sha256 && size <= READ_SIZE) {
+        let mut hasher = blake3::Hasher::new();
+        let sha256 = compute_sha256(file, |chunk| {
+            hasher.update(chunk);
+            progress.inc(chunk.len() as u64);
+        })?;
+        return Ok((BlobHash(hasher.finalize().into()), Some(sha256)));
+    }
+    let (hash, sha256) = rayon::join(
+        || file.read_unchanged(|file| hash_file(file, size, progress)),
+        || needs_sha256.then(|| compute_sha256(file, |_| ())),
+    );
+    Ok((hash?, sha256.transpose()?))
 }
 
 /// Returns the attributes of each of `files`. It reads those whose hash came from the cache, once
@@ -250,12 +287,17 @@ pub(super) fn collect_attributes(
     let unread: HashMap<_, _> = (files.iter().filter(|(_, child)| child.sha256.is_none()))
         .map(|file| (file.1.content.as_blob(), file))
         .collect();
-    let hashes: HashMap<_, _> = (unread.into_par_iter())
-        .map(|(blob, (directory, child))| {
-            let read = |file: &File| compute_sha256(file, child.version.size);
-            Ok((blob, directory.get_file(child).read_unchanged(read)?))
-        })
-        .collect::<Result<_>>()?;
+    let hash_unread = || {
+        (unread.into_par_iter())
+            .map(|(blob, (directory, child))| {
+                Ok((blob, compute_sha256(&directory.get_file(child), |_| ())?))
+            })
+            .collect::<Result<HashMap<_, _>>>()
+    };
+    let hashes = match files.first() {
+        Some((directory, _)) => run_on_read_threads(directory, hash_unread)?,
+        None => HashMap::new(),
+    };
     let get_attributes = |child: &SourceEntry| FileAttributes {
         modified: child.version.modified[0].try_into().ok(),
         sha256: (child
@@ -323,8 +365,6 @@ fn hash_range(
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
-
     use super::*;
 
     #[test]

@@ -12,6 +12,7 @@ macro_rules! print_diagnostic {
 }
 
 mod archives;
+mod bucket_source;
 mod cache_file;
 mod change_list;
 mod comparison;
@@ -44,6 +45,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+pub use bucket_source::BucketSource;
 pub use change_list::ChangeList;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 pub use comparison::Comparison;
@@ -58,7 +60,7 @@ pub use planner::Planner;
 pub use publication::{CommitOptions, PublishRequest, ReplacementOptions, publish_plan};
 pub use rollback::NestedArchives;
 pub use session::Session;
-pub use source::{Scanner, open_root};
+pub use source::{Scanner, SourceTree};
 use splitkey_catalog::state::CatalogPath;
 pub use symlinks::{PublishedDirectory, SymlinkMapper};
 pub use takedown::TakedownConfirmation;

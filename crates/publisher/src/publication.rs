@@ -7,7 +7,6 @@ use std::{
 };
 
 use backon::{BackoffBuilder, ExponentialBuilder};
-use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::{
     pack,
     publishing::{
@@ -26,10 +25,9 @@ use super::{
     Plan, Planner, PublishError, Result, Session, build_path_parser, create_progress_bar,
     source::SourceFile,
     summary::{Confirmation, print_changes},
-    upload::upload_blobs,
+    upload::upload_sources,
 };
 
-const UPLOAD_CONCURRENCY: usize = 8;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// Attempts that may lose to another publisher, however long each one takes.
 const MIN_ATTEMPT_COUNT: usize = 5;
@@ -383,15 +381,7 @@ impl Publication<'_> {
         if size > pack::CHUNK_SIZE as u64 {
             session.call(CheckSpace { size }).await?;
         }
-        let progress = &create_progress_bar("uploading", size);
-        futures::stream::iter(pack::split_into_packs(&sources, |(blob, _)| *blob))
-            .map(Ok)
-            .try_for_each_concurrent(UPLOAD_CONCURRENCY, |sources| {
-                session.run_transfer_with_failover(move |origin, activity| {
-                    upload_blobs(session, origin, sources, progress, activity)
-                })
-            })
-            .await?;
+        upload_sources(session, &sources, &create_progress_bar("uploading", size)).await?;
         self.uploaded_count
             .fetch_add(missing.len(), Ordering::Relaxed);
         self.uploaded_size.fetch_add(size, Ordering::Relaxed);

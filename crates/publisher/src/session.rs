@@ -12,7 +12,7 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use splitkey_admin_api::publishing::{
     BATCH_LENGTH, CONNECTIONS_PER_PEER, Call, FindMissing, GetEntries, GetGeneration, List,
-    Request, Scope,
+    Request, Scope, WritesToBucket,
 };
 use splitkey_catalog::state::{CatalogPath, Entry};
 use splitkey_link::{Credentials, Endpoint, rpc};
@@ -98,6 +98,46 @@ impl Session {
             session.origin_index.store(index, Ordering::Relaxed);
         }
         session
+    }
+
+    /// Returns a session that starts with the origin `origin_index`, and fails over by itself.
+    fn fork_session(&self, origin_index: usize) -> Self {
+        Self {
+            client: self.client.clone(),
+            probe_client: self.probe_client.clone(),
+            upload_clients: self.upload_clients.clone(),
+            upload_count: AtomicUsize::new(0),
+            timeout: self.timeout,
+            origins: self.origins.clone(),
+            origin_index: AtomicUsize::new(origin_index),
+            failover_count: AtomicU32::new(0),
+        }
+    }
+
+    /// Returns a session for each other origin that promptly says that it stores uploads in a bucket.
+    /// With local replication each origin receives every blob anyway.
+    pub(super) async fn fork_upload_sessions(&self) -> Vec<Self> {
+        let own_index = self.origin_index.load(Ordering::Relaxed);
+        let queries = (0..self.origins.len())
+            .filter(|index| *index != own_index)
+            .map(async |index| {
+                let (call, origin) = (Call::<WritesToBucket>::default(), &self.origins[index]);
+                let reply = timeout(
+                    FAILOVER_PROBE_TIMEOUT,
+                    self.client.invoke(call, origin, &WritesToBucket {}),
+                )
+                .await;
+                matches!(reply, Ok(Ok(Ok(true)))).then(|| self.fork_session(index))
+            });
+        match self.call(WritesToBucket {}).await {
+            Ok(true) => Vec::from_iter(
+                futures::future::join_all(queries)
+                    .await
+                    .into_iter()
+                    .flatten(),
+            ),
+            _ => Vec::new(),
+        }
     }
 
     async fn probe_origin(&self, probe: Probe, origin: &Endpoint) -> Result<()> {

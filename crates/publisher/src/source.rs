@@ -13,6 +13,7 @@ use std::{
         },
     },
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,7 +27,8 @@ use splitkey_catalog::state::{CatalogPath, Content, InvalidPath};
 use splitkey_store::{BlobHash, BlobRef};
 
 use super::{
-    ChangeList, PatternSet, SymlinkMapper,
+    BucketSource, ChangeList, PatternSet, SymlinkMapper,
+    bucket_source::BucketListing,
     deletion_limit::FileTotals,
     skipped::{SkipReason, is_secret},
 };
@@ -45,7 +47,7 @@ fn is_public(status: &Stat) -> bool {
 
 /// Changes whenever a file is written or replaced. Programs can restore the size and the
 /// modification time, but not the status change time.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct FileVersion {
     pub device: u64,
     pub inode: u64,
@@ -53,6 +55,15 @@ pub(super) struct FileVersion {
     /// Seconds and nanoseconds.
     pub modified: [i64; 2],
     pub status_changed: [i64; 2],
+}
+
+impl FileVersion {
+    fn create_unhashed_content(self) -> Content {
+        Content::File(BlobRef {
+            hash: BlobHash([0; 32]),
+            size: self.size,
+        })
+    }
 }
 
 impl From<&Stat> for FileVersion {
@@ -72,10 +83,24 @@ impl From<&Stat> for FileVersion {
 pub(super) struct SourceFile {
     pub path: PathBuf,
     pub version: FileVersion,
+    /// Set if the file is an object of this bucket.
+    pub bucket: Option<Arc<BucketSource>>,
+}
+
+/// Writes the contents of `files`, which are of one source, in order. Blocks.
+pub(super) fn copy_files(
+    files: &[SourceFile],
+    output: &mut dyn Write,
+    mut report_progress: impl FnMut(u64),
+) -> Result<()> {
+    match files.first().and_then(|file| file.bucket.as_ref()) {
+        Some(bucket) => bucket.copy_objects(files, output, report_progress),
+        None => (files.iter()).try_for_each(|file| file.copy_content(output, &mut report_progress)),
+    }
 }
 
 impl SourceFile {
-    /// Calls `read`, and fails if the file has changed since the scan.
+    /// Calls `read` with a local file, and fails if that has changed since the scan.
     pub fn read_unchanged<T>(&self, read: impl FnOnce(&File) -> std::io::Result<T>) -> Result<T> {
         let describe_failure = || format!("cannot read {:?}", self.path);
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
@@ -92,7 +117,7 @@ impl SourceFile {
         result.with_context(describe_failure)
     }
 
-    pub fn copy_content(
+    fn copy_content(
         &self,
         output: &mut dyn Write,
         mut report_progress: impl FnMut(u64),
@@ -154,6 +179,7 @@ struct SubtreeSummary {
 pub struct SourceDirectory {
     pub(super) catalog_path: CatalogPath,
     pub(super) disk_path: PathBuf,
+    pub(super) bucket: Option<Arc<BucketSource>>,
     pub(super) is_mount_point: bool,
     /// In name order.
     pub(super) children: Vec<SourceEntry>,
@@ -165,10 +191,33 @@ pub struct SourceDirectory {
 }
 
 impl SourceDirectory {
+    fn new(catalog_path: CatalogPath, disk_path: PathBuf, scanned: Vec<ScannedEntry>) -> Self {
+        let (mut children, mut skipped_children) = (Vec::with_capacity(scanned.len()), Vec::new());
+        for entry in scanned {
+            match entry {
+                ScannedEntry::Published(child) => children.push(child),
+                ScannedEntry::Skipped(path, reason) => skipped_children.push((path, reason)),
+            }
+        }
+        skipped_children.sort_unstable();
+        children.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        Self {
+            catalog_path,
+            disk_path,
+            bucket: None,
+            is_mount_point: false,
+            children,
+            skipped_children,
+            difference: Difference::Unpublished,
+            summary: None,
+        }
+    }
+
     pub(super) fn get_file(&self, child: &SourceEntry) -> SourceFile {
         SourceFile {
             path: self.disk_path.join(OsStr::from_bytes(&child.name)),
             version: child.version,
+            bucket: self.bucket.clone(),
         }
     }
 
@@ -231,9 +280,9 @@ enum ScannedEntry {
 }
 
 pub struct Scanner<'a> {
-    /// Must be canonical. Its own mode does not matter.
+    /// A canonical path, or a bucket's URL. Its own mode does not matter.
     pub root: &'a Path,
-    pub root_descriptor: OwnedFd,
+    pub tree: SourceTree,
     pub prefix: &'a CatalogPath,
     pub exclusions: &'a PatternSet,
     /// The well-known secrets that are published nevertheless.
@@ -246,9 +295,17 @@ pub struct Scanner<'a> {
     pub change_list: Option<&'a ChangeList>,
 }
 
-/// Opens the `root_descriptor` of a [`Scanner`].
-pub fn open_root(root: &Path) -> Result<OwnedFd> {
-    open_directory(CWD, root).with_context(|| format!("cannot read directory {root:?}"))
+/// What a [`Scanner`] reads.
+pub enum SourceTree {
+    Directory(OwnedFd),
+    Bucket(Arc<BucketSource>, BucketListing),
+}
+
+impl SourceTree {
+    pub fn open_directory(root: &Path) -> Result<Self> {
+        let result = open_directory(CWD, root).map(Self::Directory);
+        result.with_context(|| format!("cannot read directory {root:?}"))
+    }
 }
 
 impl Scanner<'_> {
@@ -279,8 +336,8 @@ impl Scanner<'_> {
 
     /// Opens `relative_path` from the root, a component at a time, so that no symlink can lead out of
     /// the tree.
-    fn open_below_root(&self, relative_path: &Path) -> Result<OwnedFd> {
-        let mut descriptor = open_directory(&self.root_descriptor, Path::new("."))?;
+    fn open_below_root(root: &OwnedFd, relative_path: &Path) -> Result<OwnedFd> {
+        let mut descriptor = open_directory(root, Path::new("."))?;
         for name in relative_path {
             descriptor = open_directory(&descriptor, Path::new(name))?;
         }
@@ -289,10 +346,27 @@ impl Scanner<'_> {
 
     /// Reads the directory that the site has at `catalog_path`, without following symlinks.
     pub(super) fn read_directory(&self, catalog_path: CatalogPath) -> Result<SourceDirectory> {
-        let relative_path = self.prefix.strip_from(catalog_path.as_bytes());
-        let relative_path = Path::new(OsStr::from_bytes(relative_path.unwrap_or_default()));
-        let disk_path = PathBuf::from_iter(self.root.iter().chain(relative_path));
-        let descriptor = (self.open_below_root(relative_path))
+        let relative_name = self
+            .prefix
+            .strip_from(catalog_path.as_bytes())
+            .unwrap_or_default();
+        let relative_path = Path::new(OsStr::from_bytes(relative_name));
+        let mut disk_path = self.root.to_owned();
+        disk_path.extend(relative_path);
+        let root = match &self.tree {
+            SourceTree::Directory(root) => root,
+            SourceTree::Bucket(bucket, listing) => {
+                let scanned = (listing.iter_entries(relative_name))
+                    .filter(|(name, _)| *name != RSYNC_STAGING_DIRECTORY)
+                    .map(|(name, version)| self.scan_object(name, version, &catalog_path))
+                    .collect::<Result<_>>()?;
+                return Ok(SourceDirectory {
+                    bucket: Some(bucket.clone()),
+                    ..SourceDirectory::new(catalog_path, disk_path, scanned)
+                });
+            }
+        };
+        let descriptor = Self::open_below_root(root, relative_path)
             .with_context(|| format!("cannot read directory {disk_path:?}"))?;
         self.check_public(&descriptor, &disk_path)?;
         let directory = self.read_entries(&descriptor, disk_path, catalog_path)?;
@@ -402,27 +476,32 @@ impl Scanner<'_> {
                     .transpose()
             })
             .collect::<Result<_>>()?;
-        let (mut children, mut skipped_children) = (Vec::with_capacity(scanned.len()), Vec::new());
-        for entry in scanned {
-            match entry {
-                ScannedEntry::Published(child) => children.push(child),
-                ScannedEntry::Skipped(path, reason) => skipped_children.push((path, reason)),
-            }
-        }
-        skipped_children.sort_unstable();
-        children.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         // Linux reports this attribute from version 5.8.
         let is_mount_point = statx(descriptor, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
             .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
         Ok(SourceDirectory {
             is_mount_point,
-            catalog_path,
-            disk_path,
-            children,
-            skipped_children,
-            difference: Difference::Unpublished,
-            summary: None,
+            ..SourceDirectory::new(catalog_path, disk_path, scanned)
         })
+    }
+
+    /// `version` is `None` for a directory.
+    fn scan_object(
+        &self,
+        name: &[u8],
+        version: Option<FileVersion>,
+        parent: &CatalogPath,
+    ) -> Result<ScannedEntry> {
+        let path = parent.join(name)?;
+        if let Some(reason) = self.classify_name(&path, version.is_none()) {
+            return Ok(ScannedEntry::Skipped(path, reason));
+        }
+        Ok(ScannedEntry::Published(SourceEntry {
+            name: name.into(),
+            content: version.map_or(Content::Directory, FileVersion::create_unhashed_content),
+            sha256: None,
+            version: version.unwrap_or_default(),
+        }))
     }
 
     /// `name` is in the directory `descriptor`, which the site has at `parent`.
@@ -460,10 +539,7 @@ impl Scanner<'_> {
         }
         let version = FileVersion::from(&status);
         let content = match file_type {
-            FileType::RegularFile => Content::File(BlobRef {
-                hash: BlobHash([0; 32]),
-                size: version.size,
-            }),
+            FileType::RegularFile => version.create_unhashed_content(),
             FileType::Directory => Content::Directory,
             FileType::Symlink => {
                 let target = OsString::from_vec(readlinkat(descriptor, name, [])?.into_bytes());

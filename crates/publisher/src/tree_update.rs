@@ -6,7 +6,7 @@ use splitkey_admin_api::publishing::Scope;
 use splitkey_catalog::state::{CatalogPath, Content};
 
 use super::{
-    Hasher, PatternSet, Planner, PublishError, Result, Scanner, Session, open_root,
+    Hasher, PatternSet, Planner, PublishError, Result, Scanner, Session, SourceTree,
     source::Difference,
 };
 
@@ -34,7 +34,7 @@ impl Session {
         };
         let scanner = Scanner {
             root,
-            root_descriptor: open_root(root).map_err(PublishError::Local)?,
+            tree: SourceTree::open_directory(root).map_err(PublishError::Local)?,
             prefix,
             exclusions: &PatternSet::parse(&[]).map_err(PublishError::Local)?,
             included_secrets: &PatternSet::parse(&["*".into()]).map_err(PublishError::Local)?,

@@ -5,10 +5,11 @@ use std::{
     os::unix::fs::FileExt,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
 };
 
+use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use splitkey_admin_api::{
@@ -21,10 +22,52 @@ use splitkey_link::{
 };
 use splitkey_store::{BlobRef, BlobTree, Segment};
 
-use super::{PublishError, Result, Session, session::TransferActivity, source::SourceFile};
+use super::{
+    PublishError, Result, Session,
+    session::TransferActivity,
+    source::{SourceFile, copy_files},
+};
 
-/// Returns once the blobs of one pack are durable on a majority of the voters.
-pub(super) async fn upload_blobs(
+/// Packs that are sent to one origin at once.
+const UPLOAD_CONCURRENCY: usize = 8;
+/// Each has a thread and its buffers.
+const MAX_CONCURRENT_PACK_COUNT: usize = 32;
+
+/// Each origin takes the next pack when it has stored one, so a slow or distant origin gets few.
+pub(super) async fn upload_sources(
+    session: &Session,
+    sources: &[&(BlobRef, SourceFile)],
+    progress: &ProgressBar,
+) -> Result<()> {
+    let packs = pack::split_into_packs(sources, |(blob, _)| *blob);
+    let other_sessions = match packs.len() {
+        0 | 1 => Vec::new(),
+        _ => session.fork_upload_sessions().await,
+    };
+    let next_index = AtomicUsize::new(0);
+    let send_packs = async |session: &Session| {
+        while let Some(sources) = packs.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+            let upload =
+                |origin, activity| upload_blobs(session, origin, sources, progress, activity);
+            session.run_transfer_with_failover(upload).await?;
+        }
+        Ok(())
+    };
+    let sessions = Vec::from_iter(std::iter::once(session).chain(&other_sessions));
+    let senders = Vec::from_iter(
+        (sessions
+            .repeat(UPLOAD_CONCURRENCY)
+            .into_iter()
+            .take(MAX_CONCURRENT_PACK_COUNT))
+        .map(&send_packs),
+    );
+    futures::stream::FuturesUnordered::from_iter(senders)
+        .try_collect()
+        .await
+}
+
+/// Returns once the blobs of one pack are durable.
+async fn upload_blobs(
     session: &Session,
     origin: &Endpoint,
     sources: &[&(BlobRef, SourceFile)],
@@ -44,13 +87,15 @@ pub(super) async fn upload_blobs(
     if let [(blob, file)] = sources
         && blob.size > pack::MAX_PACK_SIZE
         && is_segmented(blob)
+        // Its proofs would cost a further download of an object.
+        && file.bucket.is_none()
     {
         let result = upload_stripes(session, origin, *blob, file, report_progress).await;
         return result.inspect_err(revert_progress);
     }
     let (blobs, files): (Vec<_>, Vec<_>) = sources.iter().copied().cloned().unzip();
-    let body = pack::encode_pack(&blobs, move |index, output| {
-        files[index].copy_content(output, &report_progress)
+    let body = pack::encode_body(&blobs, move |output| {
+        copy_files(&files, output, report_progress)
     });
     send_body(session.get_upload_client(), origin, UPLOAD_ROUTE, body)
         .await

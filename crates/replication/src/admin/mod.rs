@@ -140,6 +140,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::get_generation)
         .add_handler(queries::get_capabilities)
         .add_handler(queries::get_format_version)
+        .add_handler(queries::writes_to_bucket)
         .add_handler(queries::get_history)
         .add_handler(queries::get_provenances)
         .add_handler(queries::count_skipped_generations)

@@ -74,6 +74,14 @@ pub(super) async fn count_skipped_generations(
     Ok(state.count_skipped_generations(request.first_generation, request.last_generation))
 }
 
+pub(super) async fn writes_to_bucket(context: Context, _: WritesToBucket) -> Reply<WritesToBucket> {
+    Ok(context
+        .read_state()
+        .await?
+        .get_store_phase()
+        .writes_to_bucket())
+}
+
 pub(super) async fn get_format_version(
     context: Context,
     _: GetFormatVersion,

@@ -13,9 +13,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    ChangeList, CommitOptions, Deletion, DeletionLimit, Hasher, MountPoints, PatternSet, Planner,
-    PublishError, PublishRequest, PublishedDirectory, ReplacementOptions, Scanner, SymlinkMapper,
-    build_path_parser, open_root, publish_plan,
+    BucketSource, ChangeList, CommitOptions, Deletion, DeletionLimit, Hasher, MountPoints,
+    PatternSet, Planner, PublishError, PublishRequest, PublishedDirectory, ReplacementOptions,
+    Scanner, SourceTree, SymlinkMapper, build_path_parser, publish_plan,
 };
 
 use crate::admin::ConnectionOptions;
@@ -24,8 +24,11 @@ use crate::admin::ConnectionOptions;
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionOptions,
-    /// Directory whose files, symlinks and subdirectories are published
+    /// Directory whose files, symlinks and subdirectories are published, or s3://BUCKET/PREFIX
     directory: PathBuf,
+    /// Take the bucket's credentials from the cloud's metadata service instead of AWS_ACCESS_KEY_ID
+    #[arg(long)]
+    use_instance_credentials: bool,
     /// Publish below this path of the site
     #[arg(long, value_name = "PATH", default_value = "/", value_parser = build_path_parser())]
     prefix: CatalogPath,
@@ -161,8 +164,13 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let exclusions = PatternSet::parse(&arguments.exclude).context("invalid --exclude")?;
     let included_secrets =
         PatternSet::parse(&arguments.include_secret).context("invalid --include-secret")?;
-    let resolve_root = || {
-        (directory.canonicalize()).with_context(|| format!("cannot read directory {directory:?}"))
+    let bucket = (directory.to_str().filter(|name| name.starts_with("s3://")))
+        .map(|url| BucketSource::open(url.parse()?, arguments.use_instance_credentials))
+        .transpose()?;
+    let resolve_root = || match &bucket {
+        Some(bucket) => Ok(bucket.root.clone()),
+        None => (directory.canonicalize())
+            .with_context(|| format!("cannot read directory {directory:?}")),
     };
     // A wrong DIRECTORY is reported without waiting for the origins.
     let roots = [resolve_root()?, std::path::absolute(directory)?];
@@ -184,15 +192,27 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         planner.check_mutable_paths(mutable, immutable).await?;
         // Since the previous attempt, a symlink in any of the arguments may have moved.
         let root = resolve_root().map_err(PublishError::Local)?;
-        let symlink_mapper = SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)
-            .map_err(PublishError::Local)?;
+        let open_source = async {
+            anyhow::Ok(match &bucket {
+                Some(bucket) => {
+                    let listing = bucket.list_objects(change_list.as_ref()).await?;
+                    (SourceTree::Bucket(bucket.clone(), listing), None)
+                }
+                None => {
+                    let mapper =
+                        SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)?;
+                    (SourceTree::open_directory(&root)?, Some(mapper))
+                }
+            })
+        };
+        let (tree, symlink_mapper) = open_source.await.map_err(PublishError::Local)?;
         let scanner = Scanner {
             root: &root,
-            root_descriptor: open_root(&root).map_err(PublishError::Local)?,
+            tree,
             prefix,
             exclusions: &exclusions,
             included_secrets: &included_secrets,
-            symlink_mapper: Some(&symlink_mapper),
+            symlink_mapper: symlink_mapper.as_ref(),
             includes_private: arguments.include_private,
             change_list: change_list.as_ref(),
         };
@@ -218,7 +238,9 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             lost_mount_points: mount_points.record_scan(directories),
         };
         let mut plan = (planner.plan_publish(&comparison, &scanner, deletion, &limit)).await?;
-        symlink_mapper.report_aliased_targets(prefix, &plan.changes);
+        if let Some(mapper) = &symlink_mapper {
+            mapper.report_aliased_targets(prefix, &plan.changes);
+        }
         // --max-delete confirms that a mount is gone.
         if arguments.max_delete.is_none() {
             mount_points.retain_overlapping(&plan.kept_paths);

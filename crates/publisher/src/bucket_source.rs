@@ -1,0 +1,283 @@
+//! Lists and reads the objects of a bucket that is being published.
+
+use std::{
+    collections::{HashMap, HashSet},
+    ffi::OsStr,
+    io::Write,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::{
+    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3, path::Path as Key,
+};
+use splitkey_bucket::{BucketAccess, BucketUrl};
+use splitkey_catalog::state::CatalogPath;
+use tokio::{runtime::Handle, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    ChangeList,
+    source::{FileVersion, SourceFile},
+};
+
+/// Objects that are requested at once, by each of the scan and the uploads.
+const OBJECT_CONCURRENCY: usize = 32;
+/// Ranges of one large object that are requested at once.
+const RANGE_CONCURRENCY: usize = 4;
+const RANGE_SIZE: u64 = 4 << 20;
+/// For one request with its retries, or one page of a listing.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A directory's names, each with its object's version, or `None` for a subdirectory.
+type DirectoryListing = HashMap<Box<[u8]>, Option<FileVersion>>;
+
+/// By path relative to the URL.
+pub struct BucketListing(HashMap<CatalogPath, DirectoryListing>);
+
+pub struct BucketSource {
+    client: AmazonS3,
+    url: BucketUrl,
+    /// The URL, which stands for the source's directory in paths and messages.
+    pub root: PathBuf,
+    runtime: Handle,
+    /// Its threads mostly wait for the bucket, so their number does not follow the cores.
+    pub(super) thread_pool: rayon::ThreadPool,
+}
+
+/// The `ETag` stands for the inode number and the status change time. It changes with every write
+/// of other content, so a hash can be cached at once.
+fn convert_to_version(object: &ObjectMeta) -> FileVersion {
+    let tag = object
+        .e_tag
+        .as_deref()
+        .unwrap_or_default()
+        .trim_matches('"');
+    let hash = blake3::hash(tag.as_bytes());
+    let words = hash.as_bytes().as_chunks::<8>().0;
+    FileVersion {
+        device: 0,
+        inode: u64::from_le_bytes(words[0]),
+        size: object.size,
+        // A response to GET or HEAD has no fraction of a second.
+        modified: [object.last_modified.timestamp(), 0],
+        status_changed: [0, i64::from_le_bytes(words[1])],
+    }
+}
+
+async fn limit_duration<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+    let result = timeout(REQUEST_TIMEOUT, request).await;
+    Ok(result.with_context(|| format!("no reply within {REQUEST_TIMEOUT:?}"))??)
+}
+
+impl BucketListing {
+    pub(super) fn iter_entries(
+        &self,
+        directory: &[u8],
+    ) -> impl Iterator<Item = (&[u8], Option<FileVersion>)> {
+        (self.0.get(directory).into_iter().flatten()).map(|(name, version)| (&name[..], *version))
+    }
+
+    /// Also adds the parents. A directory replaces an empty object, which is only its marker.
+    fn add_entry(&mut self, mut path: CatalogPath, mut version: Option<FileVersion>) -> Result<()> {
+        while let Some((parent, name)) = path.split_last() {
+            let entries = self.0.entry(parent.clone()).or_default();
+            if let Some(other) = entries.insert(name.into(), version) {
+                ensure!(
+                    [version, other]
+                        .iter()
+                        .flatten()
+                        .all(|object| object.size == 0),
+                    "{path} is both an object and a directory, which a site cannot have"
+                );
+                entries.insert(name.into(), None);
+                break;
+            }
+            (path, version) = (parent, None);
+        }
+        Ok(())
+    }
+
+    fn find_version(&self, path: &CatalogPath) -> Option<FileVersion> {
+        let (parent, name) = path.split_last()?;
+        *self.0.get(&parent)?.get(name)?
+    }
+}
+
+impl BucketSource {
+    /// Sends no request. The endpoint, the region and the key come from the `AWS_` variables.
+    pub fn open(url: BucketUrl, uses_instance_credentials: bool) -> Result<Arc<Self>> {
+        ensure!(
+            uses_instance_credentials || std::env::var_os("AWS_ACCESS_KEY_ID").is_some(),
+            "no credentials for {url}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass \
+             --use-instance-credentials"
+        );
+        let access = BucketAccess {
+            use_instance_credentials: uses_instance_credentials,
+            ..BucketAccess::default()
+        };
+        let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(OBJECT_CONCURRENCY);
+        Ok(Arc::new(Self {
+            client: access.create_client(&url)?,
+            root: url.to_string().into(),
+            url,
+            runtime: Handle::current(),
+            thread_pool: thread_pool.build()?,
+        }))
+    }
+
+    fn get_key(&self, relative_path: &[u8]) -> Result<Key> {
+        let path = str::from_utf8(relative_path).context("an object's key must be UTF-8")?;
+        Ok(Key::parse(format!("{}/{path}", self.url.prefix))?)
+    }
+
+    fn get_relative_path(&self, key: &Key) -> Result<CatalogPath> {
+        let path = key.as_ref().strip_prefix(self.url.prefix.as_ref());
+        Ok(CatalogPath::parse(
+            path.context("the key is outside the prefix")?,
+        )?)
+    }
+
+    async fn find_object(&self, relative_path: &[u8]) -> Result<Option<ObjectMeta>> {
+        let key = self.get_key(relative_path)?;
+        let request = async {
+            match self.client.head(&key).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        limit_duration(request).await
+    }
+
+    /// Visits every object, or those that `change_list` writes.
+    async fn visit_objects(
+        &self,
+        change_list: Option<&ChangeList>,
+        mut visit: impl FnMut(CatalogPath, FileVersion) -> Result<()>,
+    ) -> Result<()> {
+        let mut visit_object = |object: ObjectMeta| {
+            visit(
+                self.get_relative_path(&object.location)?,
+                convert_to_version(&object),
+            )
+        };
+        if let Some(list) = change_list {
+            let requests = Vec::from_iter(
+                list.iter_relative_written_paths()
+                    .map(|path| self.find_object(path)),
+            );
+            let mut replies = futures::stream::iter(requests).buffer_unordered(OBJECT_CONCURRENCY);
+            while let Some(object) = replies.try_next().await? {
+                object.map_or(Ok(()), &mut visit_object)?;
+            }
+        } else {
+            let mut objects = self.client.list(Some(&self.url.prefix));
+            while let Some(object) = limit_duration(objects.try_next()).await? {
+                visit_object(object)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A listing is no snapshot, so this lists twice and fails on a difference.
+    pub async fn list_objects(&self, change_list: Option<&ChangeList>) -> Result<BucketListing> {
+        let describe_failure = || format!("cannot list {}", self.url);
+        let (mut listing, mut empty_paths, mut count) =
+            (BucketListing(HashMap::new()), HashSet::new(), 0u64);
+        let add_object = |path: CatalogPath, version: FileVersion| {
+            count += 1;
+            if version.size == 0 {
+                empty_paths.insert(path.clone());
+            }
+            listing.add_entry(path, Some(version))
+        };
+        (self.visit_objects(change_list, add_object).await).with_context(describe_failure)?;
+        let check_object = |path: CatalogPath, version: FileVersion| {
+            count = count.wrapping_sub(1);
+            match listing.find_version(&path) {
+                Some(listed) if listed == version => Ok(()),
+                None if version.size == 0 && empty_paths.contains(&path) => Ok(()),
+                _ => bail!("{path} changed meanwhile; publish again once the bucket is complete"),
+            }
+        };
+        (self.visit_objects(change_list, check_object).await).with_context(describe_failure)?;
+        ensure!(
+            count == 0,
+            "objects of {} were deleted while it was listed; publish again once it is complete",
+            self.url
+        );
+        // The library drops the final slash of a key. So only a request can tell an empty file from
+        // the marker of an empty directory.
+        empty_paths.retain(|path| listing.find_version(path).is_some() && change_list.is_none());
+        let requests = Vec::from_iter(empty_paths.into_iter().map(async |path| {
+            anyhow::Ok((self.find_object(path.as_bytes()).await?.is_none(), path))
+        }));
+        let mut replies = futures::stream::iter(requests).buffer_unordered(OBJECT_CONCURRENCY);
+        while let Some((is_marker, path)) =
+            replies.try_next().await.with_context(describe_failure)?
+        {
+            if is_marker {
+                listing.add_entry(path, None)?;
+            }
+        }
+        Ok(listing)
+    }
+
+    async fn read_range(&self, path: &Path, version: FileVersion, offset: u64) -> Result<Bytes> {
+        let key = self.get_key(OsStr::as_bytes(path.strip_prefix(&self.root)?.as_os_str()))?;
+        let range = offset..version.size.min(offset + RANGE_SIZE);
+        let options = GetOptions {
+            range: Some(range.clone().into()),
+            ..GetOptions::default()
+        };
+        let reply = limit_duration(self.client.get_opts(&key, options)).await?;
+        ensure!(
+            convert_to_version(&reply.meta) == version,
+            "it changed while it was read; publish again once it is complete"
+        );
+        let content = limit_duration(reply.bytes()).await?;
+        ensure!(
+            content.len() as u64 == range.end - range.start,
+            "the reply is truncated"
+        );
+        Ok(content)
+    }
+
+    /// Writes the contents of `files` in order, with several requests ahead. Blocks.
+    pub(super) fn copy_objects(
+        self: &Arc<Self>,
+        files: &[SourceFile],
+        output: &mut dyn Write,
+        mut report_progress: impl FnMut(u64),
+    ) -> Result<()> {
+        let ranges = files.iter().flat_map(|file| {
+            (0..file.version.size)
+                .step_by(RANGE_SIZE as usize)
+                .map(move |offset| (file, offset))
+        });
+        let requests = futures::stream::iter(ranges).map(|(file, offset)| {
+            let (source, path, version) = (self.clone(), file.path.clone(), file.version);
+            AbortOnDropHandle::new(self.runtime.spawn(async move {
+                let result = source.read_range(&path, version, offset).await;
+                result.with_context(|| format!("cannot read {path:?}"))
+            }))
+        });
+        let concurrency = if files.len() == 1 {
+            RANGE_CONCURRENCY
+        } else {
+            OBJECT_CONCURRENCY
+        };
+        let mut replies = requests.buffered(concurrency);
+        while let Some(content) = self.runtime.block_on(replies.next()) {
+            let content = content??;
+            output.write_all(&content)?;
+            report_progress(content.len() as u64);
+        }
+        Ok(())
+    }
+}
