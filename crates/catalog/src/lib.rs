@@ -10,5 +10,7 @@ pub use consensus::{
     DeclareLost, FreshState, LogHistory, OriginMember, ProposeError, RestorePurpose, StateVersion,
     Unavailable, admin, fetch_awaited_origins, restore_catalog,
 };
-pub use splitkey_pages::{CacheMiss, ReadError, catch_read_error, read_cached};
+pub use splitkey_pages::{
+    CacheMiss, ReadError, catch_async_read_error, catch_read_error, read_cached,
+};
 pub use state::{CatalogState, Command, Outcome, Resolution};

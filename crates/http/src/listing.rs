@@ -14,12 +14,15 @@ use super::{conditions::to_http_date, target::URL_ESCAPES};
 const SPACES: &str = "                                                            ";
 const SIZE_COLUMN_WIDTH: usize = 14;
 
+#[derive(Clone)]
 enum Cursor {
     Start,
     After(Vec<u8>),
     End,
 }
 
+/// A slice that unwinds from the catalog changes nothing.
+#[derive(Clone)]
 pub struct ListingBody {
     root: String,
     path: Vec<u8>,

@@ -76,7 +76,7 @@ impl Hazard {
 
 /// Whether a connection's last `User-Agent` was exempt. libtorrent sends that field only in the first
 /// request of a connection.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct GuardExemption(bool);
 
 impl GuardExemption {

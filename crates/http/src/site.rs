@@ -18,7 +18,7 @@ use super::{
 /// The HTTP behaviour of the site. Each worker has its own.
 #[derive(Clone)]
 pub struct Site {
-    config: HttpConfig,
+    config: Arc<HttpConfig>,
     /// The catalog's settings as of the last response.
     stored_settings: Arc<str>,
     /// `None` if this release cannot parse `stored_settings`.
@@ -36,7 +36,7 @@ impl Site {
             );
         }
         Ok(Self {
-            config: config.clone(),
+            config: Arc::new(config.clone()),
             stored_settings: Arc::default(),
             settings: Some(Arc::default()),
             redirects: Arc::default(),
@@ -95,9 +95,10 @@ impl Site {
 
     pub(super) fn select_response(&mut self, request: &Request, state: &CatalogState) -> Response {
         if !Arc::ptr_eq(&self.stored_settings, state.get_site_settings()) {
+            // It comes first, because it may unwind.
+            self.redirects = Arc::new(RedirectIndex::new(state));
             self.stored_settings = state.get_site_settings().clone();
             self.settings = Settings::parse(&self.stored_settings).ok().map(Arc::new);
-            self.redirects = Arc::new(RedirectIndex::new(state));
         }
         let mut response = self.select_with_current_settings(request, state);
         response.settings.clone_from(&self.settings);

@@ -6,22 +6,20 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc, Weak,
+        Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use parking_lot::Mutex;
 
-use crate::{PageHash, ReadError};
+use crate::PageHash;
 
 const MIN_PRUNED_LENGTH: usize = 1024;
 
 /// A slot of any key and value type.
 pub(crate) trait CacheSlot: Send + Sync {
     fn get_hash(&self) -> Option<PageHash>;
-
-    fn load_into_cache(self: Arc<Self>) -> Result<(), ReadError>;
 
     /// Frees the page unless it was read since the previous call.
     fn evict_if_unused(&self);

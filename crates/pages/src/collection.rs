@@ -21,8 +21,8 @@ const BATCH_LENGTH: usize = 2048;
 
 #[derive(Default)]
 pub(crate) struct Collector {
-    /// Held during a collection.
-    run_lock: Mutex<()>,
+    /// Held exclusively during a collection.
+    run_lock: RwLock<()>,
     start_lock: RwLock<()>,
     /// The threads that wait for `run_lock`.
     waiting_count: AtomicUsize,
@@ -38,15 +38,11 @@ impl Collector {
     }
 
     /// Cancels a running collection, and prevents others. For a thread that relies on pages that may be garbage.
-    pub fn exclude_collections(&self) -> MutexGuard<'_, ()> {
+    pub fn exclude_collections(&self) -> RwLockReadGuard<'_, ()> {
         self.waiting_count.fetch_add(1, SeqCst);
-        let guard = self.run_lock.lock();
+        let guard = self.run_lock.read();
         self.waiting_count.fetch_sub(1, SeqCst);
         guard
-    }
-
-    pub fn cancel_permanently(&self) {
-        self.is_closed.store(true, SeqCst);
     }
 
     pub fn protect_page(&self, hash: PageHash) {
@@ -72,6 +68,11 @@ impl PageStore {
         is_safe && self.contains_page(hash).unwrap_or(false)
     }
 
+    /// Ends a running collection soon, and every later one.
+    pub fn stop_collections(&self) {
+        self.collector.is_closed.store(true, SeqCst);
+    }
+
     /// Tells whether the database has grown by half since its last collection, which keeps the work of
     /// collections proportional to the pages written.
     pub fn is_collection_due(&self) -> bool {
@@ -85,7 +86,8 @@ impl PageStore {
     /// transfer or another process uses the store. Blocks.
     pub fn collect_garbage(&self) -> io::Result<usize> {
         let collector = &self.collector;
-        let (Some(database), Some(_guard)) = (&self.database, collector.run_lock.try_lock()) else {
+        let (Some(database), Some(_guard)) = (&self.database, collector.run_lock.try_write())
+        else {
             return Err(io::ErrorKind::Interrupted.into());
         };
         if database.has_other_reader()? {

@@ -7,12 +7,16 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, config::DbConfig};
 
 use crate::PageHash;
@@ -61,6 +65,7 @@ pub(crate) struct Database {
     /// Holds a shared lock for as long as this process may read.
     directory_handle: OnceLock<File>,
     readers: [Mutex<Option<Connection>>; READER_COUNT],
+    has_read_only_index: AtomicBool,
     writer: Mutex<Writer>,
     pub counts: Mutex<Counts>,
 }
@@ -78,12 +83,21 @@ fn convert_error(error: rusqlite::Error) -> io::Error {
     io::Error::new(kind, error)
 }
 
-fn open_connection(directory: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
-    let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(directory.join(FILE_NAME), flags)?;
-    // The log and its index stay allocated, so that the database opens on a full disk.
+/// `parameters` is the query of a SQLite URI.
+fn open_connection(
+    directory: &Path,
+    flags: OpenFlags,
+    parameters: &str,
+) -> rusqlite::Result<Connection> {
+    let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
+    let path = directory.join(FILE_NAME);
+    let path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+    let connection = Connection::open_with_flags(format!("file:{path}?{parameters}"), flags)?;
+    // The log and its index stay, so that opening the database creates no file.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
+    // Opens the log's index.
+    connection.query_row("PRAGMA schema_version", [], |_| Ok(()))?;
     Ok(connection)
 }
 
@@ -105,6 +119,7 @@ impl Database {
             directory,
             directory_handle: OnceLock::new(),
             readers: Default::default(),
+            has_read_only_index: AtomicBool::new(false),
             writer: Mutex::default(),
             counts: Mutex::default(),
         }
@@ -128,6 +143,24 @@ impl Database {
         Ok(is_shared)
     }
 
+    /// The first connection writes the log's index to a file. On a disk that refuses that, the index is
+    /// in memory, and no writer can join until these connections are closed.
+    fn open_reader(&self) -> io::Result<Connection> {
+        self.lock_directory()?;
+        let open = |parameters| {
+            open_connection(
+                &self.directory,
+                OpenFlags::SQLITE_OPEN_READ_ONLY,
+                parameters,
+            )
+        };
+        let connection = open("").or_else(|_| {
+            self.has_read_only_index.store(true, Relaxed);
+            open("readonly_shm=1")
+        });
+        connection.map_err(convert_error)
+    }
+
     /// Returns the default if the database has not been created.
     fn run_query<T: Default>(
         &self,
@@ -144,11 +177,7 @@ impl Database {
         let connection = match &mut *reader {
             Some(connection) => connection,
             None if !self.directory.join(FILE_NAME).try_exists()? => return Ok(T::default()),
-            None => {
-                self.lock_directory()?;
-                let connection = open_connection(&self.directory, OpenFlags::SQLITE_OPEN_READ_ONLY);
-                reader.insert(connection.map_err(convert_error)?)
-            }
+            None => reader.insert(self.open_reader()?),
         };
         query(connection).map_err(|error| {
             // The connection's cache could keep what a faulty read has returned.
@@ -215,7 +244,12 @@ impl Database {
         fs::create_dir_all(&self.directory)?;
         let handle = self.lock_directory()?;
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
-        let connection = open_connection(&self.directory, flags).map_err(convert_error)?;
+        let must_close_readers = self.has_read_only_index.swap(false, Relaxed);
+        let mut readers =
+            Vec::from_iter((self.readers.iter().filter(|_| must_close_readers)).map(Mutex::lock));
+        readers.iter_mut().for_each(|reader| **reader = None);
+        let connection = open_connection(&self.directory, flags, "").map_err(convert_error)?;
+        drop(readers);
         connection.execute_batch(SCHEMA).map_err(convert_error)?;
         handle.sync_all()?;
         File::open(self.directory.join(".."))?.sync_all()?;

@@ -3,12 +3,14 @@
 use std::{
     any::Any,
     cell::Cell,
+    future::poll_fn,
     io,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    sync::Arc,
+    pin::pin,
+    task::Poll,
 };
 
-use crate::{PageHash, cache::CacheSlot};
+use crate::PageHash;
 
 #[cfg(not(panic = "unwind"))]
 compile_error!("a cache miss unwinds, so this crate needs `panic = \"unwind\"`");
@@ -24,11 +26,9 @@ pub struct ReadError {
     pub(crate) cause: io::Error,
 }
 
-impl ReadError {
-    /// For the result of a `catch_unwind` or of a joined task. Any other panic continues.
-    pub fn from_panic(payload: Box<dyn Any + Send>) -> Self {
-        *(payload.downcast()).unwrap_or_else(|other| resume_unwind(other))
-    }
+/// Any other panic continues.
+fn downcast_payload<T: Any>(payload: Box<dyn Any + Send>) -> T {
+    *(payload.downcast()).unwrap_or_else(|other| resume_unwind(other))
 }
 
 impl From<ReadError> for io::Error {
@@ -37,21 +37,26 @@ impl From<ReadError> for io::Error {
     }
 }
 
-/// A page that [`read_cached`] needs.
-#[derive(Clone)]
-pub struct CacheMiss(Arc<dyn CacheSlot>);
-
-impl CacheMiss {
-    /// Brings the page into the cache. Blocks.
-    pub fn load_page(&self) -> Result<(), ReadError> {
-        self.0.clone().load_into_cache()
-    }
-}
+/// A page that [`read_cached`] needs is not in memory.
+#[derive(Debug)]
+pub struct CacheMiss;
 
 /// Runs `read`, which may wait for the disk. After an error, the caller must discard every value that
 /// `read` may have been changing.
 pub fn catch_read_error<T>(read: impl FnOnce() -> T) -> Result<T, ReadError> {
-    catch_unwind(AssertUnwindSafe(read)).map_err(ReadError::from_panic)
+    catch_unwind(AssertUnwindSafe(read)).map_err(downcast_payload)
+}
+
+/// Like [`catch_read_error`], for a future.
+pub async fn catch_async_read_error<T>(read: impl Future<Output = T>) -> Result<T, ReadError> {
+    let mut read = pin!(read);
+    poll_fn(
+        |context| match catch_read_error(|| read.as_mut().poll(context)) {
+            Ok(poll) => poll.map(Ok),
+            Err(error) => Poll::Ready(Err(error)),
+        },
+    )
+    .await
 }
 
 /// Runs `read` up to the first page that is not in memory. It must be harmless to abandon `read` at any
@@ -61,16 +66,13 @@ pub fn read_cached<T>(read: impl FnOnce() -> T) -> Result<T, CacheMiss> {
     let could_block = MAY_BLOCK.replace(false);
     let result = catch_unwind(AssertUnwindSafe(read));
     MAY_BLOCK.set(could_block);
-    result.map_err(|payload| *(payload.downcast()).unwrap_or_else(|other| resume_unwind(other)))
+    result.map_err(downcast_payload)
 }
 
-/// Returns the result of `load`, which reads the page of `slot`, or unwinds.
-pub(crate) fn load_or_unwind<T>(
-    slot: Arc<dyn CacheSlot>,
-    load: impl FnOnce() -> Result<T, ReadError>,
-) -> T {
+/// Returns the result of `load`, which reads a page, or unwinds.
+pub(crate) fn load_or_unwind<T>(load: impl FnOnce() -> Result<T, ReadError>) -> T {
     if !MAY_BLOCK.get() {
-        resume_unwind(Box::new(CacheMiss(slot)));
+        resume_unwind(Box::new(CacheMiss));
     }
     load().unwrap_or_else(|error| resume_unwind(Box::new(error)))
 }

@@ -21,7 +21,9 @@ mod tests;
 mod transfer;
 
 pub use encoding::Manifest;
-pub use interruption::{CacheMiss, ReadError, catch_read_error, read_cached};
+pub use interruption::{
+    CacheMiss, ReadError, catch_async_read_error, catch_read_error, read_cached,
+};
 pub use map::{Item, ItemPair, Iter, PageData, PagedMap};
 pub use record::PageHash;
 pub use store::{PageStore, PinnedManifest, StoreStatistics};

@@ -52,9 +52,6 @@ impl<K: PageData, V: PageData> Slot<K, V> {
     }
 
     fn load_page(&self) -> Result<Arc<Page<K, V>>, ReadError> {
-        if let Some(page) = self.get_cached_page() {
-            return Ok(page);
-        }
         let (&hash, store) =
             (self.hash.get().zip(self.store.get())).expect("only a stored page is evicted");
         let record = store.read_record(hash)?;
@@ -76,11 +73,6 @@ impl<K: PageData, V: PageData> Slot<K, V> {
 impl<K: PageData, V: PageData> CacheSlot for Slot<K, V> {
     fn get_hash(&self) -> Option<PageHash> {
         self.hash.get().copied()
-    }
-
-    fn load_into_cache(self: Arc<Self>) -> Result<(), ReadError> {
-        self.was_read.store(true, Relaxed);
-        self.load_page().map(drop)
     }
 
     fn evict_if_unused(&self) {
@@ -166,7 +158,7 @@ impl<K: PageData, V: PageData> Link<K, V> {
 
     #[cold]
     fn load_page(&self) -> Arc<Page<K, V>> {
-        load_or_unwind(self.0.clone(), || self.0.load_page())
+        load_or_unwind(|| self.0.load_page())
     }
 
     /// Copies the page unless this is the only link to it and it has no hash.

@@ -5,8 +5,8 @@
 
 use std::{
     collections::BTreeSet,
-    io,
-    path::PathBuf,
+    fs, io,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -93,9 +93,18 @@ impl PageStore {
         Self::new(None, MEMORY_STORE_CACHE_SIZE)
     }
 
+    /// Deletes the store in `directory` unless some process has used it and still may. Blocks.
+    pub fn remove_unless_open(directory: &Path) -> io::Result<()> {
+        let handle = fs::File::open(directory)?;
+        match handle.try_lock() {
+            Ok(()) => fs::remove_dir_all(directory),
+            Err(_) => Ok(()),
+        }
+    }
+
     /// Ends a collection, and refuses all later writes. Reads continue. Blocks.
     pub fn close(&self) {
-        self.collector.cancel_permanently();
+        self.stop_collections();
         self.database.as_ref().map(Database::close_writer);
     }
 
@@ -162,7 +171,7 @@ impl PageStore {
     }
 
     /// Returns the verified record of `hash`, or `None` if this store lacks it. Blocks.
-    pub fn find_record(&self, hash: PageHash) -> io::Result<Option<Bytes>> {
+    pub(crate) fn find_record(&self, hash: PageHash) -> io::Result<Option<Bytes>> {
         let buffered = self.buffer.lock().records.get(&hash).cloned();
         let Some(database) = self.database.as_ref().filter(|_| buffered.is_none()) else {
             return Ok(buffered);

@@ -145,17 +145,12 @@ fn cache_is_bounded_and_a_miss_does_not_block() {
 
     let store = PageStore::open(directory.path().join("pages"), 1 << 20);
     let map: Map = store.load_value(&manifest).unwrap();
-    let mut miss_count = 0;
-    let value = loop {
-        assert_eq!(store.get_statistics().read_count, miss_count);
-        match read_cached(|| map.get(&12_345)) {
-            Ok(value) => break value,
-            Err(miss) => miss.load_page().unwrap(),
-        }
-        miss_count += 1;
-    };
+    assert!(read_cached(|| map.get(&12_345)).is_err());
+    assert_eq!(store.get_statistics().read_count, 0);
+    assert!(map.get(&12_345).is_some());
+    let value = read_cached(|| map.get(&12_345)).unwrap();
     assert_eq!(value.as_deref(), Some(&create_value(12_345, 0)));
-    assert_eq!(miss_count, 3);
+    assert_eq!(store.get_statistics().read_count, 3);
     drop((value, map));
     assert_eq!(store.get_statistics().cached_size, 0);
 }
@@ -191,7 +186,7 @@ fn damaged_page_is_an_error_until_it_is_repaired() {
         store.recheck_unreadable_pages(),
     );
     assert_eq!(hashes.len(), 1);
-    store.repair_pages(export.find_record(hashes[0])).unwrap();
+    store.repair_pages(export.find_records(&hashes)).unwrap();
     assert!(!store.has_unreadable_pages());
     assert_eq!(
         list_items(&reopen_map(directory.path(), &manifest).1),

@@ -46,6 +46,17 @@ fn read_length_and_bytes(input: &mut impl Read) -> io::Result<Bytes> {
     }
 }
 
+fn take_reply(mut records: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<Vec<Bytes>> {
+    let (mut reply, mut length) = (Vec::new(), 0);
+    while length < MAX_REPLY_LENGTH
+        && let Some(record) = records.next().transpose()?
+    {
+        length += record.len();
+        reply.push(record);
+    }
+    Ok(reply)
+}
+
 impl Export {
     /// Encodes the pages of `value` that are in no store.
     pub fn new(value: impl Serialize + Send + Sync + 'static) -> io::Result<Self> {
@@ -63,8 +74,18 @@ impl Export {
         &self.manifest
     }
 
-    /// Returns `None` unless one of the value's stores has an intact copy. Blocks.
-    pub fn find_record(&self, hash: PageHash) -> Option<Bytes> {
+    /// Returns the records of the first few `hashes` of which one of the value's stores has an intact copy.
+    /// Blocks.
+    pub fn find_records(&self, hashes: &[PageHash]) -> Vec<Bytes> {
+        take_reply(
+            hashes
+                .iter()
+                .filter_map(|hash| self.find_record(*hash).map(Ok)),
+        )
+        .unwrap_or_default()
+    }
+
+    fn find_record(&self, hash: PageHash) -> Option<Bytes> {
         (self.stores.iter()).find_map(|store| store.find_record(hash).ok()?)
     }
 
@@ -80,16 +101,7 @@ impl Export {
 
     /// Answers a request of [`PageStore::pull_value`]. Blocks.
     pub fn read_records(&self, hashes: &[PageHash]) -> io::Result<Vec<Bytes>> {
-        let (mut records, mut length) = (Vec::new(), 0);
-        while let Some(hash) = hashes
-            .get(records.len())
-            .filter(|_| length < MAX_REPLY_LENGTH)
-        {
-            let record = self.read_record(*hash)?;
-            length += record.len();
-            records.push(record);
-        }
-        Ok(records)
+        take_reply(hashes.iter().map(|hash| self.read_record(*hash)))
     }
 
     /// Writes each page after its children, an empty record, and the manifest. Blocks.

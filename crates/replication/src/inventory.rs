@@ -5,7 +5,7 @@ use std::{io, path::PathBuf, time::Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
-use splitkey_catalog::{CatalogState, state::StorePhase};
+use splitkey_catalog::{CatalogState, catch_read_error, state::StorePhase};
 use splitkey_store::{BlobRef, BlobStore, is_small};
 
 use super::peer_holds::PeerHolds;
@@ -117,14 +117,28 @@ impl Inventory {
     /// first state that is not empty; later calls examine the generations added since.
     pub fn list_missing(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut checked_state = self.checked_state.lock();
+        catch_read_error(|| self.update_missing(&mut checked_state, state)).unwrap_or_else(
+            |error| {
+                // `missing` may be incomplete, so the next call lists the store again.
+                *checked_state = CatalogState::default();
+                Err(error.into())
+            },
+        )
+    }
+
+    fn update_missing(
+        &self,
+        checked_state: &mut CatalogState,
+        state: &CatalogState,
+    ) -> io::Result<Vec<BlobRef>> {
         let (mut unlisted, mut candidates) = (Vec::new(), Vec::new());
         let get_phase_version =
             |state: &CatalogState| state.get_bucket().get_summary().phase_version;
-        let has_new_phase = get_phase_version(&checked_state) < get_phase_version(state);
+        let has_new_phase = get_phase_version(checked_state) < get_phase_version(state);
         if checked_state.generation() == 0 || has_new_phase {
             unlisted = self.find_unlisted(state)?;
         } else {
-            state.visit_local_blobs(&checked_state, |blob| candidates.push(blob));
+            state.visit_local_blobs(checked_state, |blob| candidates.push(blob));
         }
         let has_expired = checked_state.get_expiry_version() < state.get_expiry_version()
             || checked_state.get_takedown_version() < state.get_takedown_version();
@@ -146,7 +160,7 @@ impl Inventory {
             unverified.retain(|blob| !previous.contains(blob));
             candidates.extend(previous);
         }
-        candidates.extend(select_retained(unverified, &checked_state));
+        candidates.extend(select_retained(unverified, checked_state));
         candidates.retain(|blob| !self.store.contains(*blob));
         let mut missing = self.missing.lock();
         missing.extend(unlisted.into_iter().chain(candidates));

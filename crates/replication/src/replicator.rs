@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use splitkey_catalog::{Catalog, ClusterView};
+use splitkey_catalog::{Catalog, ClusterView, catch_async_read_error};
 use splitkey_link::{Credentials, Endpoint, rpc};
 use splitkey_store::{BlobRef, BlobStore};
 use tokio::{
@@ -36,6 +36,8 @@ use super::{
 };
 
 pub(super) const PROBE_DELAY: Duration = Duration::from_millis(20);
+/// Leaves time for the repair of a page.
+const TASK_RESTART_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Replicator(pub(super) Arc<ReplicatorState>);
@@ -127,25 +129,41 @@ impl Replicator {
         replicator.0.catalog.set_blob_check(move |request| {
             voter_check::check_voters(checker.clone(), request).boxed()
         });
-        let tasks = [
-            repair::repair_missing_blobs(replicator.clone()).boxed(),
-            repair::repair_reported_blobs(replicator.clone()).boxed(),
-            peer_holds::send_holds_periodically(replicator.clone()).boxed(),
-            scrub::recheck_damage_periodically(replicator.clone()).boxed(),
-            audit::audit_periodically(replicator.clone()).boxed(),
-            takedown_deletion::delete_taken_down_blobs(replicator.clone()).boxed(),
-            scrub::scrub_periodically(replicator.clone()).boxed(),
-            expiry::expire_periodically(replicator.clone()).boxed(),
-            progress::find_paths_periodically(replicator.clone()).boxed(),
-            unconfirmed_blobs::confirm_periodically(replicator.clone()).boxed(),
-            replicator.0.disk_probe.clone().probe_periodically().boxed(),
-            clock::run_stopwatch(replicator.clone()).boxed(),
-        ];
-        for task in tasks.into_iter().chain(bucket::list_tasks(&replicator)) {
-            let stop_signal = replicator.0.stop_signal.clone();
+        for index in 0..replicator.create_tasks().len() {
+            let (stop_signal, task) = (
+                replicator.0.stop_signal.clone(),
+                replicator.clone().run_task(index),
+            );
             splitkey_link::spawn_supervised(stop_signal.run_until_cancelled_owned(task).map(drop));
         }
         replicator
+    }
+
+    fn create_tasks(&self) -> Vec<BoxFuture<'static, ()>> {
+        let tasks = [
+            repair::repair_missing_blobs(self.clone()).boxed(),
+            repair::repair_reported_blobs(self.clone()).boxed(),
+            peer_holds::send_holds_periodically(self.clone()).boxed(),
+            scrub::recheck_damage_periodically(self.clone()).boxed(),
+            audit::audit_periodically(self.clone()).boxed(),
+            takedown_deletion::delete_taken_down_blobs(self.clone()).boxed(),
+            scrub::scrub_periodically(self.clone()).boxed(),
+            expiry::expire_periodically(self.clone()).boxed(),
+            progress::find_paths_periodically(self.clone()).boxed(),
+            unconfirmed_blobs::confirm_periodically(self.clone()).boxed(),
+            self.0.disk_probe.clone().probe_periodically().boxed(),
+            clock::run_stopwatch(self.clone()).boxed(),
+        ];
+        tasks.into_iter().chain(bucket::list_tasks(self)).collect()
+    }
+
+    /// Starts task `index` of [`Self::create_tasks`] again whenever it meets an unreadable page of the catalog.
+    async fn run_task(self, index: usize) {
+        while let Err(error) = catch_async_read_error(self.create_tasks().swap_remove(index)).await
+        {
+            tracing::warn!("restarting a background task: {error}");
+            sleep(TASK_RESTART_DELAY).await;
+        }
     }
 
     /// Fails while this origin's disk completes no write, or its blob store is detached.

@@ -17,7 +17,7 @@ from regressions.support.commands import run_checked
 ROUND_COUNT, PATH_COUNT, MAX_BYTES_PER_PATH = 80, 2000, 8
 
 
-@pytest.mark.bug("X22", xfail=True)
+@pytest.mark.bug("X22")
 def test_removed_paths_grow_catalog():
     with Cluster(origin_settings=["publishing.retained_generations=1", "publishing.minimum_retention=0s"]) as cluster:
         snapshot_path, sizes = Path(cluster.origins[0]["data_directory"]) / "catalog/snapshot", []

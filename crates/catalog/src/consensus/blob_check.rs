@@ -11,6 +11,7 @@ use splitkey_link::{
     Role,
     rpc::{Limits, RequestId, Route, Rpc},
 };
+use splitkey_pages::catch_async_read_error;
 use tokio::time::timeout;
 
 use super::{
@@ -88,7 +89,12 @@ impl Node {
             },
         };
         let check_blobs = self.blob_check.get().context("the origin is starting")?;
-        let result = timeout(BLOB_CHECK_TIMEOUT, check_blobs(request)).await?;
+        let result = timeout(
+            BLOB_CHECK_TIMEOUT,
+            catch_async_read_error(check_blobs(request)),
+        )
+        .await?;
+        let result = result.map_err(anyhow::Error::from).flatten();
         *self.blob_check_failure.lock() = result.as_ref().err().map(|error| format!("{error:#}"));
         result
     }

@@ -1,14 +1,17 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytesize::ByteSize;
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 
 pub(super) const HEARTBEATS_PER_TIMEOUT: u32 = 5;
+/// The pages of one lookup must fit together.
+const MIN_CATALOG_CACHE_SIZE: ByteSize = ByteSize::mib(1);
 /// How long a request waits for a leader that has accepted it.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Timing of replication between origins. Only `read_group_lease` affects correctness.
+/// The replication of the catalog between origins. Only `read_group_lease` affects correctness.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct ConsensusConfig {
@@ -33,6 +36,8 @@ pub struct ConsensusConfig {
     /// resumes. Set it where an unattended publish matters more (journal/regional-barriers.md).
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub read_group_lease: Option<Duration>,
+    /// Memory for the catalog's pages. A request whose path is not among them waits for the disk.
+    pub catalog_cache_size: ByteSize,
     /// The top-level key `region` of the origin's configuration.
     #[serde(skip)]
     pub region: Option<String>,
@@ -49,6 +54,7 @@ impl Default for ConsensusConfig {
             barrier_interval: Duration::from_millis(2),
             voter_replacement_timeout: Duration::from_secs(30),
             read_group_lease: None,
+            catalog_cache_size: ByteSize::gib(2),
             region: None,
             has_predecessor: false,
         }
@@ -69,6 +75,11 @@ impl ConsensusConfig {
         if let Some(region) = &self.region {
             splitkey_link::validate_name(region).context("key `region`")?;
         }
+        ensure!(
+            self.catalog_cache_size >= MIN_CATALOG_CACHE_SIZE,
+            "consensus.catalog_cache_size is {}; it must be at least {MIN_CATALOG_CACHE_SIZE}",
+            self.catalog_cache_size
+        );
         let lease = self.read_group_lease.unwrap_or(Duration::from_secs(1));
         for (key, value, minimum, maximum) in [
             ("election_timeout", self.election_timeout, 60, 60_000),

@@ -8,6 +8,7 @@ use std::{
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 use splitkey_link::{Endpoint, rpc::RequestId};
+use splitkey_pages::PageHash;
 
 use super::types::{LogId, NodeId, Proposal, Types, Vote};
 use crate::state::Command;
@@ -45,6 +46,10 @@ pub enum Request {
     ServeBarrier,
     /// Tells the leader which peers answer the sender late. Since catalog format 7.
     ReportSlowPeers(PeerDelays),
+    /// Returns the records of those of the pages that the origin has. Since catalog format 7.
+    GetPages(Vec<PageHash>),
+    /// After the reply, the origin sends its applied state as a snapshot. Since catalog format 7.
+    GetState,
 }
 
 /// Keeps the index of a variant that no supported release sends.
@@ -56,7 +61,7 @@ pub enum IncarnationRequest {
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
-    /// Followed on the stream by a snapshot in its file format.
+    /// Followed on the stream by a [snapshot](super::snapshot_transfer).
     InstallSnapshot(Vote),
     Reserved(Reserved),
     DiscardStorage,

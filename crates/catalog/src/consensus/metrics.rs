@@ -22,6 +22,10 @@ pub struct Metrics {
     pub recoveries: IntCounter,
     pub disk_errors: IntCounter,
     pub sent_bytes: IntCounter,
+    pub page_cache_bytes: IntGauge,
+    pub page_store_bytes: IntGauge,
+    pub page_reads: IntCounter,
+    pub unreadable_pages: IntGauge,
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
@@ -69,5 +73,12 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         recoveries: create_counter("recoveries", "Recoveries that this origin coordinated"),
         disk_errors: create_counter("disk_errors", "Damaged files and failed writes"),
         sent_bytes: create_counter("sent_bytes", "Message and snapshot bytes sent to origins"),
+        page_cache_bytes: create_gauge("page_cache_bytes", "Memory of the catalog's cached pages"),
+        page_store_bytes: create_gauge("page_store_bytes", "Size of the catalog's stored pages"),
+        page_reads: create_counter("page_reads", "Pages of the catalog read from its store"),
+        unreadable_pages: create_gauge(
+            "unreadable_pages",
+            "Pages of the catalog that are unreadable and not repaired",
+        ),
     }
 });

@@ -1,7 +1,6 @@
 //! Carries openraft's requests over the [`Transport`].
 
 use std::{
-    os::fd::AsFd,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -21,22 +20,19 @@ use openraft::{
         TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
-use rustix::net::sockopt::set_tcp_user_timeout;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splitkey_link::Endpoint;
-use tokio_util::io::SyncIoBridge;
 
 use super::{
     errors::Reply,
     messages::{IncarnationRequest, Request},
-    metrics::METRICS,
     position::SharedPosition,
+    snapshot_transfer::{guard_transfer, send_state},
     storage::Applied,
-    transport::{Connection, ShutdownOnDrop, Transport, run_with_timeout},
+    transport::{Connection, Transport, run_with_timeout},
     types::{LogId, Member, NodeId, Types, Vote},
 };
 
-const SNAPSHOT_STALL_TIMEOUT_MILLISECONDS: u32 = 10_000;
 const MAX_UNANSWERED_APPENDS: usize = 1024;
 const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -129,19 +125,10 @@ impl PeerClient {
         let request =
             Request::ToIncarnation(self.node_id, IncarnationRequest::InstallSnapshot(vote));
         connection.send_message(&request).await?;
-        let mut stream = connection.into_inner();
-        set_tcp_user_timeout(stream.get_ref().0, SNAPSHOT_STALL_TIMEOUT_MILLISECONDS)?;
-        // Dropping this future does not cancel the blocking task, and openraft requires that a
-        // cancelled transfer stops.
-        let _socket = ShutdownOnDrop(stream.get_ref().0.as_fd().try_clone_to_owned()?);
-        let stream = tokio::task::spawn_blocking(move || {
-            METRICS
-                .sent_bytes
-                .inc_by(applied.write_to(SyncIoBridge::new(&mut stream))?);
-            anyhow::Ok(stream)
-        })
-        .await??;
-        Connection::new(stream).receive_reply().await
+        let stream = connection.into_inner();
+        // openraft requires that a cancelled transfer stops.
+        let _guard = guard_transfer(stream.get_ref().0)?;
+        send_state(stream, applied).await?.receive_reply().await
     }
 }
 

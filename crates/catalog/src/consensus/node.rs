@@ -94,7 +94,11 @@ impl Node {
             peers,
             config.get_request_timeout(),
         ));
-        let storage = Storage::open(directory, position.clone())?;
+        let storage = Storage::open(
+            directory,
+            position.clone(),
+            config.catalog_cache_size.as_u64() as usize,
+        )?;
         let (store, name) = (storage.state.clone(), &endpoint.name);
         let barrier = Barrier::create(&config, name, store, position.clone(), transport.clone())?;
         Ok(Self {
@@ -241,7 +245,7 @@ impl Node {
     }
 
     /// Runs `change` while Raft is stopped.
-    async fn restart_raft<T>(
+    pub async fn restart_raft<T>(
         &self,
         node_id: NodeId,
         change: impl Future<Output = T>,

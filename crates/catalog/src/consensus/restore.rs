@@ -76,7 +76,7 @@ pub async fn restore_catalog(
     let catalog = Arc::new(state);
     let snapshot = Arc::new(Applied::from_snapshot(progress, catalog)).into_snapshot();
 
-    let storage = Storage::open(directory, SharedPosition::default())?;
+    let storage = Storage::open(directory, SharedPosition::default(), 0)?;
     storage.load();
     storage.log.update_metadata(|metadata| {
         metadata.epoch = 1;

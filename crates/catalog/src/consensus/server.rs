@@ -10,7 +10,6 @@ use openraft::{
 use serde::Serialize;
 use splitkey_link::ServerStream;
 use tokio::net::TcpStream;
-use tokio_util::io::SyncIoBridge;
 
 use super::{
     barrier::Responder,
@@ -19,6 +18,7 @@ use super::{
     network::AppendReply,
     node::{Node, Raft},
     recovery::read_unix_time,
+    snapshot_transfer::{guard_transfer, receive_state, send_state},
     storage::Applied,
     transport::Connection,
     types::{LogId, NodeId, Types, Vote},
@@ -90,6 +90,15 @@ impl Node {
                 Request::ReportSlowPeers(delays) => {
                     self.record_delay_report(&peer_name, delays);
                     send_reply(output, Ok(())).await?
+                }
+                Request::GetPages(hashes) => {
+                    send_reply(output, self.find_pages(hashes).await).await?
+                }
+                Request::GetState => {
+                    send_reply(output, Ok(())).await?;
+                    let (stream, applied) = (stream.into_inner(), self.storage.state.get_applied());
+                    let _guard = guard_transfer(stream.get_ref().0)?;
+                    return Ok(send_state(stream, applied).await.map(drop)?);
                 }
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
                 Request::GetTime => send_reply(output, read_unix_time()).await?,
@@ -234,15 +243,9 @@ impl Node {
                 send_reply(output, self.await_origin(node_id, origin).await).await?
             }
             IncarnationRequest::InstallSnapshot(vote) => {
-                let read_snapshot = move || {
-                    (
-                        Applied::read_from(SyncIoBridge::new(stream.read_unframed())),
-                        stream,
-                    )
-                };
                 let applied;
-                (applied, stream) = tokio::task::spawn_blocking(read_snapshot).await?;
-                let applied = applied?;
+                let store = self.storage.state.pages.get_current().store;
+                (applied, stream) = receive_state(stream, store).await?;
                 let log_id = applied.progress.log_id;
                 let reply = self.install_snapshot(&raft, vote, applied).await;
                 self.wait_unless_voter(node_id, log_id).await;
@@ -389,7 +392,7 @@ mod tests {
     #[tokio::test]
     async fn restart_of_raft_replaces_no_rejected_file() -> anyhow::Result<()> {
         let directory = tempfile::tempdir()?;
-        drop(Storage::open(directory.path(), Default::default())?);
+        drop(Storage::open(directory.path(), Default::default(), 0)?);
         let paths = ["log", "snapshot"].map(|name| directory.path().join(name));
         for path in &paths {
             fs::write(path, "unreadable")?;

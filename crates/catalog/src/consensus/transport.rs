@@ -115,6 +115,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.0.next().now_or_never().is_none()
     }
 
+    pub fn get_ref(&self) -> &Stream {
+        self.0.get_ref()
+    }
+
     /// No input may be buffered.
     pub fn into_inner(self) -> Stream {
         self.0.into_inner()

@@ -355,15 +355,25 @@ fn issue_credentials(authority: &Authority, role: Role, name: &str) -> Credentia
         .unwrap()
 }
 
+fn copy_directory(source: &Path, target: &Path) -> std::io::Result<()> {
+    fs::create_dir(target)?;
+    fs::read_dir(source)
+        .unwrap()
+        .map(Result::unwrap)
+        .try_for_each(|entry| {
+            let (source, target) = (entry.path(), target.join(entry.file_name()));
+            match source.is_dir() {
+                true => copy_directory(&source, &target),
+                false => fs::copy(source, target).map(drop),
+            }
+        })
+}
+
 /// A running origin may rename a file of `source` after it was listed. The copy then starts again.
 fn replace_directory(source: &Path, target: &Path) {
     loop {
         let _ = fs::remove_dir_all(target);
-        fs::create_dir(target).unwrap();
-        let mut entries = fs::read_dir(source).unwrap().map(Result::unwrap);
-        match entries
-            .try_for_each(|entry| fs::copy(entry.path(), target.join(entry.file_name())).map(drop))
-        {
+        match copy_directory(source, target) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
             result => return result.unwrap(),
         }

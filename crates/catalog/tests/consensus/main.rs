@@ -6,6 +6,7 @@ mod half_of_voters;
 mod handles;
 mod membership;
 mod obsolete_membership;
+mod pages;
 mod partitions;
 mod random_faults;
 mod regions;

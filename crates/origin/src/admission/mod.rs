@@ -4,6 +4,7 @@
 //! - Its cost fits the shares of its client prefix and of its edge in the origin's budgets.
 
 mod budget;
+mod catalog_reads;
 mod client;
 mod cold;
 mod config;
@@ -39,6 +40,7 @@ use self::{
     uplink::Uplink,
 };
 pub(crate) use self::{
+    catalog_reads::CatalogReadPermit,
     client::{ClientShare, ConnectionPermit, Reservation},
     cold::{ColdBody, ColdPermit},
     controller::{Controller, Queue, Stage, Work},
@@ -75,10 +77,12 @@ pub enum Refusal {
     NoQuorum,
     BlobUnavailable,
     DigestPending,
+    CatalogReads,
+    CatalogUnavailable,
 }
 
 impl Refusal {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::Uplink,
         Self::Handshakes,
         Self::Connections,
@@ -88,6 +92,8 @@ impl Refusal {
         Self::NoQuorum,
         Self::BlobUnavailable,
         Self::DigestPending,
+        Self::CatalogReads,
+        Self::CatalogUnavailable,
     ];
 
     /// The `reason` label of the metric, which the 503 body repeats.
@@ -102,6 +108,8 @@ impl Refusal {
             Self::NoQuorum => "no_quorum",
             Self::BlobUnavailable => "blob_unavailable",
             Self::DigestPending => "digest_pending",
+            Self::CatalogReads => "catalog_reads",
+            Self::CatalogUnavailable => "catalog_unavailable",
         }
     }
 }
@@ -120,6 +128,7 @@ pub(crate) enum Resource {
     OutageReserve,
     /// The fill that admitted responses will cause. Without an uplink cap it is empty, and they cost nothing.
     ColdContent,
+    CatalogReads,
     Passthrough,
 }
 
@@ -204,6 +213,7 @@ impl Admission {
             ),
             Budget::new(tag_memory, tag_memory / OUTAGE_RESERVE_REFILL_SECONDS),
             Budget::new(uplink_rate * COLD_CONTENT_SECONDS, 0.0),
+            Budget::new(catalog_reads::MAX_CATALOG_READ_COUNT, 0.0),
             Budget::new(
                 config.passthrough_burst.0 as f64,
                 config.passthrough_base_rate.0 as f64,

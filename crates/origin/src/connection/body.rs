@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, mem};
 
 use bytes::Bytes;
+use splitkey_catalog::read_cached;
 use splitkey_http::ListingBody;
 use splitkey_link::digest::Part;
 use splitkey_record::MAX_PLAINTEXT_LENGTH;
@@ -10,12 +11,12 @@ use splitkey_store::BlobPin;
 use splitkey_tagging::{StreamId, TagHandle};
 
 use super::{
-    Context, Established, Transition,
+    Context, Established, Transition, abort,
     established::Phase,
     transport::{Alert, Transport},
 };
 use crate::{
-    admission::{BodyPermit, MIN_GRANT_LENGTH},
+    admission::{BodyPermit, MIN_GRANT_LENGTH, Refusal},
     traffic::Allowance,
 };
 
@@ -146,7 +147,7 @@ impl OriginBody {
         let (pin, parts, content) = match &mut self.source {
             Source::Listing(listing, rest) => {
                 if rest.is_empty() {
-                    *rest = listing.render_slice().into();
+                    *rest = read_cached(|| listing.render_slice()).ok()?.into();
                 }
                 return Some(rest.split_to(rest.len().min(max_length as usize)));
             }
@@ -189,14 +190,19 @@ impl Established {
     pub fn run_body(&mut self, token: u64, context: &mut Context) -> Transition {
         match mem::replace(&mut self.phase, Phase::IDLE) {
             Phase::Measuring(response) => self.continue_measuring(*response, context)?,
-            Phase::Sending(body) => self.send_slice(body, token, context),
+            Phase::Sending(body) => self.send_slice(body, token, context)?,
             Phase::Backlogged => {}
             phase => self.phase = phase,
         }
         Ok(())
     }
 
-    fn send_slice(&mut self, mut body: Box<OriginBody>, token: u64, context: &mut Context) {
+    fn send_slice(
+        &mut self,
+        mut body: Box<OriginBody>,
+        token: u64,
+        context: &mut Context,
+    ) -> Transition {
         let allowance =
             (body.permit.as_mut()).map_or(u64::MAX, |permit| permit.get_allowance(context.now));
         let allowance = (body.pacer.as_ref()).map_or(allowance, |pacer| {
@@ -214,12 +220,19 @@ impl Established {
             token,
             &mut context.environment.handle,
         ) {
+            self.catalog_reads.record_success();
             length = slice.len();
             if length > 0 {
                 self.transport.write(slice, context);
             }
             if let Some(permit) = &mut body.permit {
                 permit.record_sent(length as u64, context.now);
+            }
+        } else if let Source::Listing(listing, _) = &body.source {
+            match self.prefetch_slice(listing) {
+                Ok(()) => {}
+                Err(Refusal::CatalogReads) => body.is_waiting_for_budget = true,
+                Err(refusal) => return abort(refusal.as_str()),
             }
         } else {
             body.is_loading = true;
@@ -241,6 +254,7 @@ impl Established {
             }
         }
         context.peer.share.charge_body(length);
+        Ok(())
     }
 
     /// Receives the content that `run_body` found missing from memory.

@@ -15,6 +15,7 @@ use splitkey_tls::ReadError;
 use super::{
     Context, InputOffset, Transition, Transport, WorkerAction, abort,
     body::OriginBody,
+    catalog_reads::CatalogReads,
     count_error,
     input::{InputWindow, RequestBuffer},
     outcomes::OutcomeTracker,
@@ -46,7 +47,7 @@ pub(super) enum Phase {
     Backlogged,
     /// Input that arrives meanwhile starts a barrier of its own, so that it waits for only one.
     AwaitingBarrier,
-    /// For the answer whether the store has `blob`. The requests before `end` keep their barrier.
+    /// For the answer whether the store has some blobs, or for a prefetch. The requests before `end` keep their barrier.
     AwaitingLookup {
         requests: Vec<super::LookupRequest>,
         state: Arc<FreshState>,
@@ -75,6 +76,7 @@ pub(crate) struct Established {
     pub(super) unread: UnreadResponses,
     /// Of the latest cold response. The pipeline window bounds those before it.
     pub(super) cold_permit: Option<ColdPermit>,
+    pub(super) catalog_reads: CatalogReads,
     pub(super) outcomes: OutcomeTracker,
     pub(super) phase: Phase,
     /// Only in [`Phase::Closing`].
@@ -115,6 +117,7 @@ impl Established {
             client_address,
             unread: UnreadResponses::new(&client),
             cold_permit: None,
+            catalog_reads: CatalogReads::default(),
             unsent_range: None,
             input_memory: client.create_reservation(Resource::Memory),
             client,
@@ -336,6 +339,9 @@ impl Established {
             return abort("invalid_record");
         }
         let action = match &self.phase {
+            _ if let Some(prefetch) = self.catalog_reads.pending.take() => {
+                WorkerAction::Prefetch(prefetch)
+            }
             Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
             Phase::Backlogged if self.has_pipeline_room(context) => WorkerAction::RunBody,
             Phase::AwaitingLookup { requests, .. } => WorkerAction::LookUpBlobs(requests.clone()),

@@ -6,6 +6,7 @@
 
 mod attached;
 mod body;
+mod catalog_reads;
 mod context;
 mod established;
 mod frame_queue;
@@ -33,6 +34,7 @@ use splitkey_tagging::DescriptorUse;
 pub use self::sha256_cache::Sha256Cache;
 use self::{attached::Attached, handshake::Handshaking};
 pub(crate) use self::{
+    catalog_reads::Prefetch,
     context::{Context, Environment, Peer},
     established::Established,
     frame_queue::FrameQueue,
@@ -49,7 +51,6 @@ use crate::{admission::ConnectionPermit, metrics::METRICS};
 pub(crate) type Transition<T = ()> = Result<T, CloseReason>;
 
 /// What a connection asks its worker to do next.
-#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum WorkerAction {
     /// For a frame, a tag, a timer tick, or something that it has already asked for.
     Wait,
@@ -57,6 +58,8 @@ pub(crate) enum WorkerAction {
     StartBarrier(InputOffset),
     /// And call `complete_lookup`.
     LookUpBlobs(Vec<LookupRequest>),
+    /// On a blocking thread, and call `complete_prefetch`.
+    Prefetch(Box<Prefetch>),
     RunHandshake {
         is_first: bool,
     },

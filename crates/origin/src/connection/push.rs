@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use splitkey_catalog::FreshState;
+use splitkey_catalog::{FreshState, read_cached};
 use splitkey_http::{Body, Request};
 use splitkey_link::frame::{LINK_ID, OriginFrame, PIPELINE_WINDOW};
 use splitkey_store::{BlobRef, RendezvousSeed};
@@ -51,11 +51,10 @@ pub(super) fn add_pipelined_lookups(
             return;
         };
         input = &input[request.length..];
-        let body = context
-            .environment
-            .site
-            .create_response(&request, state)
-            .body;
+        let site = &mut context.environment.site;
+        let Ok(body) = read_cached(|| site.create_response(&request, state).body) else {
+            return;
+        };
         total_size += body.get_length();
         if total_size > PIPELINE_WINDOW || request.method != "GET" {
             return;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use splitkey_admin_api::evidence::ByteKind;
-use splitkey_catalog::FreshState;
+use splitkey_catalog::{CacheMiss, FreshState, read_cached};
 use splitkey_http::{Body, ListingBody, Request, RequestError, Response, detect_manifest_type};
 use splitkey_link::{
     digest::{BODY_HEADER, Part},
@@ -131,7 +131,22 @@ impl Established {
                 }
                 break;
             };
-            let mut response = context.environment.site.create_response(&request, state);
+            let site = &mut context.environment.site;
+            let mut response = match read_cached(|| site.create_response(&request, state)) {
+                Ok(response) => response,
+                Err(CacheMiss) => {
+                    let input = &input[offset..covered_length];
+                    let Err(refusal) = self.prefetch_responses(input, state, end, context) else {
+                        break;
+                    };
+                    match self.refuse_unless_deferred(request, refusal, 0, context) {
+                        StartResult::Started { request_length } => offset += request_length,
+                        _ => self.phase = Phase::Deferred,
+                    }
+                    break;
+                }
+            };
+            self.catalog_reads.record_success();
             self.outcomes.next_content = RequestedContent::new(&mut response);
             if context.environment.log.is_enabled() {
                 self.outcomes.next_content.find_archive(state);
@@ -167,6 +182,45 @@ impl Established {
         }
     }
 
+    /// Parks the requests in `input` until the catalog's pages for their responses are in memory.
+    #[cold]
+    fn prefetch_responses(
+        &mut self,
+        input: &[u8],
+        state: &Arc<FreshState>,
+        end: InputOffset,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        let (mut site, input, state) = (
+            context.environment.site.clone(),
+            input.to_vec(),
+            state.clone(),
+        );
+        let (mut exemption, prefetched_state) = (self.requests.exemption.clone(), state.clone());
+        self.start_prefetch(move || {
+            let mut input = &input[..];
+            for _ in 0..MAX_RESPONSES_PER_BARRIER {
+                let Some(Ok(mut request)) = Request::parse(input) else {
+                    break;
+                };
+                exemption.apply_to(&mut request, site.get_config());
+                if let Body::Listing(mut listing) =
+                    site.create_response(&request, &prefetched_state).body
+                {
+                    listing.render_slice();
+                }
+                input = &input[request.length..];
+            }
+        })?;
+        let requests = Vec::new();
+        self.phase = Phase::AwaitingLookup {
+            requests,
+            state,
+            end,
+        };
+        Ok(())
+    }
+
     /// Returns how the next body travels. An origin cannot pace what a client reads from the edge, so it
     /// sends such a body itself.
     fn get_body_mode(&self) -> Mode {
@@ -186,16 +240,17 @@ impl Established {
         mut response: Response,
         context: &mut Context,
     ) -> Transition {
-        if let Body::Listing(listing) = &mut response.body
-            && let Err(refusal) = self.measure_listing(listing, context)
-        {
-            response = refuse(refusal, 0, context);
-        }
+        let refusal = match &mut response.body {
+            Body::Listing(listing) => self.measure_listing(listing, context).err(),
+            _ => None,
+        };
         // The request stays in the input until its response starts, and a listing needs no lookup.
         let input = mem::take(&mut self.requests.bytes);
         let request = Request::parse(&input).and_then(Result::ok);
-        let result =
-            request.map(|request| self.try_start_response(request, response, &[], context));
+        let result = request.map(|request| match refusal {
+            Some(refusal) => self.refuse_unless_deferred(request, refusal, 0, context),
+            None => self.try_start_response(request, response, &[], context),
+        });
         self.requests.bytes = input;
         match result {
             Some(StartResult::Started { request_length }) => self.requests.consume(request_length),
@@ -208,7 +263,7 @@ impl Established {
     /// A listing of one slice is measured for free. A longer one is charged, for HEAD too, and its
     /// length is cached.
     fn measure_listing(
-        &self,
+        &mut self,
         listing: &mut ListingBody,
         context: &mut Context,
     ) -> Result<(), Refusal> {
@@ -220,7 +275,10 @@ impl Established {
             listing.set_length(*length);
             return Ok(());
         }
-        listing.measure_slice();
+        if read_cached(|| listing.measure_slice()).is_err() {
+            return self.prefetch_slice(listing);
+        }
+        self.catalog_reads.record_success();
         if !listing.is_measured() {
             self.client
                 .charge_rendering(ListingBody::SLICE_LENGTH as u64, context.now)?;
@@ -279,27 +337,41 @@ impl Established {
             Err(AdmissionError::NeedsLookup(lookup)) => return StartResult::NeedsLookup(lookup),
             Err(AdmissionError::NeedsCredit) => return StartResult::Waiting(Phase::Backlogged),
             Err(AdmissionError::Refusal(refusal)) => {
-                let deferred_since = *self.deferred_since.get_or_insert(context.now);
-                // A probe that times out counts against its edge.
-                let is_probe = (request.probe_token)
-                    .is_some_and(|token| context.environment.evidence.is_probe_token(token));
-                if !is_probe && !context.has_elapsed(deferred_since, get_deferral_timeout(refusal))
-                {
-                    return StartResult::Waiting(Phase::Deferred);
-                }
-                // Refusing the client's next connection takes a twentieth of the bytes of a 503.
-                request.keep_alive &= refusal != Refusal::BlobUnavailable
-                    && !context
-                        .peer
-                        .controller
-                        .is_over_limit(Queue::Uplink, Stage::LaterRequest);
-                let is_charged = refusal == Refusal::TagWork
-                    && response.body.get_length() > LONG_DOWNLOAD_LENGTH;
-                let added_seconds = is_charged.then(|| self.client.charge_refusal(context.now));
-                response = refuse(refusal, added_seconds.unwrap_or(0), context);
-                self.start_response(&request, response, None, context);
+                let length = response.body.get_length();
+                return self.refuse_unless_deferred(request, refusal, length, context);
             }
         }
+        StartResult::Started {
+            request_length: request.length,
+        }
+    }
+
+    fn refuse_unless_deferred(
+        &mut self,
+        mut request: Request,
+        refusal: Refusal,
+        body_length: u64,
+        context: &mut Context,
+    ) -> StartResult {
+        let deferred_since = *self.deferred_since.get_or_insert(context.now);
+        // A probe that times out counts against its edge.
+        let is_probe = (request.probe_token)
+            .is_some_and(|token| context.environment.evidence.is_probe_token(token));
+        if !is_probe && !context.has_elapsed(deferred_since, get_deferral_timeout(refusal)) {
+            return StartResult::Waiting(Phase::Deferred);
+        }
+        // Refusing the client's next connection takes a twentieth of the bytes of a 503.
+        request.keep_alive &= !matches!(
+            refusal,
+            Refusal::BlobUnavailable | Refusal::CatalogUnavailable
+        ) && !context
+            .peer
+            .controller
+            .is_over_limit(Queue::Uplink, Stage::LaterRequest);
+        let is_charged = refusal == Refusal::TagWork && body_length > LONG_DOWNLOAD_LENGTH;
+        let added_seconds = is_charged.then(|| self.client.charge_refusal(context.now));
+        let response = refuse(refusal, added_seconds.unwrap_or(0), context);
+        self.start_response(&request, response, None, context);
         StartResult::Started {
             request_length: request.length,
         }
@@ -632,7 +704,7 @@ fn add_digest(response: &mut Response, context: &Context) -> Result<(), Refusal>
 /// Returns how long a request waits for the cause of `refusal` to end. Overload is refused at once.
 fn get_deferral_timeout(refusal: Refusal) -> Duration {
     Duration::from_secs(match refusal {
-        Refusal::BlobUnavailable => 5,
+        Refusal::BlobUnavailable | Refusal::CatalogReads => 5,
         // aria2 waits for 60 s.
         Refusal::DigestPending => 50,
         _ => 0,

@@ -8,7 +8,7 @@ use std::{
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use rustc_hash::FxHashSet;
-use splitkey_catalog::state::CatalogState;
+use splitkey_catalog::{CatalogState, ReadError, catch_read_error};
 use splitkey_store::{BlobRef, Segment};
 use tokio::{
     sync::{Mutex, watch},
@@ -21,6 +21,7 @@ use super::SentBlobs;
 pub(super) const SHARD_COUNT: usize = 256;
 /// Bounds how long an edge can obtain new leases on the blobs of an expired generation.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(10);
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// 64-bit fingerprints of the blobs of retained generations. Those of expired blobs stay until the
 /// set has doubled, or for at most twice `EXPIRY_CHECK_INTERVAL`.
@@ -108,13 +109,18 @@ impl PublishedBlobs {
 }
 
 impl Index {
+    /// Waits while the catalog is unreadable, because an incomplete set would deny published blobs.
     async fn add_new_generations(self: &Arc<Self>) {
+        while self.try_add_new_generations().await.is_err() {}
+    }
+
+    async fn try_add_new_generations(self: &Arc<Self>) -> Result<(), ReadError> {
         let mut indexed_state = self.indexed_state.clone().lock_owned().await;
         let (index, state) = (self.clone(), self.states.borrow().clone());
         if state.generation() == indexed_state.generation() {
             // It may retain fewer generations.
             *indexed_state = state;
-            return;
+            return Ok(());
         }
         let update = move || {
             // A recovery has discarded generations.
@@ -122,13 +128,13 @@ impl Index {
                 index.fingerprints.store(Arc::new(Fingerprints::new()));
                 *indexed_state = Arc::default();
             }
-            index
-                .fingerprints
-                .load_full()
-                .add_blobs(&state, &indexed_state);
-            *indexed_state = state;
+            let fingerprints = index.fingerprints.load_full();
+            catch_read_error(|| fingerprints.add_blobs(&state, &indexed_state))
+                .map(|()| *indexed_state = state)
+                // The lock makes every caller wait.
+                .inspect_err(|_| std::thread::sleep(READ_RETRY_INTERVAL))
         };
-        let _ = tokio::task::spawn_blocking(update).await;
+        (tokio::task::spawn_blocking(update).await).unwrap_or(Ok(()))
     }
 
     /// Builds a new set without the lock, so that lookups of new blobs do not wait for it.

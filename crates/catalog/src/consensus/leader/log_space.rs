@@ -19,7 +19,7 @@ use crate::consensus::{
 const MAX_SMALL_COMMAND_LENGTH: usize = 16 << 10;
 const SMALL_COMMAND_SPACE: usize = 1 << 20;
 
-/// With the snapshot's length, the part of the reserved space that no addition may use.
+/// With the storage's removal length, the part of the reserved space that no addition may use.
 const REMOVAL_SPACE: u64 = 3 << 20;
 
 impl Catalog {
@@ -30,7 +30,7 @@ impl Catalog {
         let task =
             self.runtime.spawn(async move {
                 let length = match is_addition {
-                    true => REMOVAL_SPACE + node.storage.get_snapshot_length(),
+                    true => REMOVAL_SPACE + node.storage.get_removal_length(),
                     false => SMALL_COMMAND_SPACE as u64,
                 };
                 let stored = node.storage.state.get_applied().progress.membership.clone();

@@ -14,6 +14,9 @@ use crate::{consensus::metrics::METRICS, state::FormatVersion};
 
 pub const LOG_FILE: &str = "log";
 pub const SNAPSHOT_FILE: &str = "snapshot";
+pub const DAMAGED_EXTENSION: &str = "damaged";
+pub const DIVERGED_EXTENSION: &str = "diverged";
+pub const KEPT_COPY_EXTENSIONS: [&str; 2] = [DAMAGED_EXTENSION, DIVERGED_EXTENSION];
 const FORMAT_NAME: &str = "splitkey-catalog";
 /// A failed write is repeated until it succeeds. Meanwhile the origin acknowledges no entry, but it
 /// still votes and serves.
@@ -23,7 +26,8 @@ pub struct Directory {
     pub path: PathBuf,
     /// Holds the lock.
     pub handle: File,
-    pub snapshot_length: Mutex<u64>,
+    /// The space that the log reserves for removals, which list each path.
+    pub removal_length: Mutex<u64>,
     pub first_write_error: SetOnce<String>,
 }
 

@@ -26,7 +26,7 @@ use crate::consensus::{
 
 const FIRST_RECORD_OFFSET: u64 = HEADER_LENGTH + 8;
 /// Allocated past the end of the file, so that deletions can still commit when blobs fill the disk.
-/// The snapshot's length is added, because a deletion lists each path.
+/// [`Directory::removal_length`] is added.
 const RESERVED_LENGTH: u64 = 4 << 20;
 
 /// Whether a disk may hold all that its origin ever acknowledged. A disk that was rolled back
@@ -197,9 +197,9 @@ impl LogFile {
             self.sync_length(write_frames(&self.file, self.length, payloads)?)?;
         }
         // Has no effect on a full disk, which is when the earlier reservation is used.
-        let snapshot_length = *directory.snapshot_length.lock();
+        let removal_length = *directory.removal_length.lock();
         if self.reserve_space(RESERVED_LENGTH) {
-            self.reserve_space(RESERVED_LENGTH + snapshot_length);
+            self.reserve_space(RESERVED_LENGTH + removal_length);
         }
         Ok(())
     }

@@ -144,6 +144,10 @@ impl LogStore {
         self.0.lock().content.get_last_log_id()
     }
 
+    pub fn contains_entry(&self, log_id: &LogId) -> bool {
+        self.0.lock().content.contains(log_id)
+    }
+
     pub fn find_last_membership(&self) -> Option<Membership> {
         let log = self.0.lock();
         log.content

@@ -1,27 +1,38 @@
-//! The catalog directory: one snapshot file and one log file.
+//! The catalog directory: one log file, one snapshot file, and the store with that snapshot's pages.
 
 mod directory;
 mod frames;
 mod log_file;
 mod log_store;
 mod log_writer;
+mod page_stores;
+mod snapshot_file;
 mod state_machine;
 #[cfg(test)]
 mod tests;
 
-use std::{fs::File, io, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use backon::{BlockingRetryable, ConstantBuilder};
 use tokio::sync::Semaphore;
 
 use self::{
-    directory::{Directory, LOG_FILE, SNAPSHOT_FILE},
+    directory::{DAMAGED_EXTENSION, DIVERGED_EXTENSION, Directory, LOG_FILE, SNAPSHOT_FILE},
     log_file::{LogContent, LogFile, is_read_error},
+    page_stores::{PageStores, list_stores},
+    state_machine::PageLoadError,
 };
 pub use self::{
     log_file::DiskCondition,
     log_store::LogStore,
+    snapshot_file::{PagedState, SnapshotContent, read_snapshot, write_snapshot},
     state_machine::{Applied, Progress, StateMachine, StateStore},
 };
 use super::{metrics::METRICS, position::SharedPosition, types::get_epoch};
@@ -35,7 +46,12 @@ fn retry_read<T>(name: &str, read: impl FnMut() -> io::Result<T>) -> io::Result<
     let backoff = ConstantBuilder::new().with_delay(READ_RETRY_INTERVAL);
     read.retry(backoff.with_max_times(MAX_READ_RETRY_COUNT))
         .sleep(std::thread::sleep)
-        .when(is_read_error)
+        .when(|error| {
+            is_read_error(error)
+                || error
+                    .get_ref()
+                    .is_some_and(|cause| cause.is::<PageLoadError>())
+        })
         .notify(|error, _| {
             METRICS.disk_errors.inc();
             tracing::error!("cannot read the catalog's {name}: {error}; retrying")
@@ -58,14 +74,21 @@ impl Storage {
     }
 
     /// Locks `path` and checks its format version. The storage is empty until [`Self::load`].
-    pub fn open(path: &Path, position: SharedPosition) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, position: SharedPosition, cache_size: usize) -> anyhow::Result<Self> {
         directory::check_format_marker(path)?;
         let handle = File::open(path)?;
         handle
             .try_lock()
             .with_context(|| format!("{} is in use by another origin", path.display()))?;
         // A file that this process may not open must not be taken for damaged and replaced.
-        for path in [LOG_FILE, SNAPSHOT_FILE].map(|name| path.join(name)) {
+        let mut paths = Vec::from([LOG_FILE, SNAPSHOT_FILE].map(|name| path.join(name)));
+        for (_, store_path) in list_stores(path)? {
+            let entries = fs::read_dir(&store_path);
+            for entry in entries.with_context(|| format!("cannot open {}", store_path.display()))? {
+                paths.push(entry?.path());
+            }
+        }
+        for path in paths {
             if path.try_exists()? {
                 File::options()
                     .read(true)
@@ -77,12 +100,17 @@ impl Storage {
         let directory = Arc::new(Directory {
             path: path.to_owned(),
             handle,
-            snapshot_length: Default::default(),
+            removal_length: Default::default(),
             first_write_error: Default::default(),
         });
         let log = LogStore::new(position.clone());
         Ok(Self {
-            state: Arc::new(StateStore::new(directory.clone(), log.clone(), position)),
+            state: Arc::new(StateStore::new(
+                directory.clone(),
+                PageStores::new(path, cache_size),
+                log.clone(),
+                position,
+            )),
             log,
             proposed_bytes: Semaphore::new(Semaphore::MAX_PERMITS),
             directory,
@@ -116,9 +144,12 @@ impl Storage {
             METRICS.disk_errors.inc();
             let path = self.directory.path.join(name);
             tracing::error!("{} is damaged: {error}", path.display());
-            self.directory.keep_copy(name, "damaged");
+            self.directory.keep_copy(name, DAMAGED_EXTENSION);
             content.metadata.condition = DiskCondition::Damaged;
             file = None;
+        }
+        if !self.state.has_saved_pages() {
+            self.state.pages.select_unused_store();
         }
         if let Some(log_id) = snapshot_log_id.filter(|log_id| !content.contains(log_id)) {
             content.clear();
@@ -137,14 +168,20 @@ impl Storage {
         directory::find_marked_version(&self.directory.path).unwrap_or_default()
     }
 
-    pub fn get_snapshot_length(&self) -> u64 {
-        *self.directory.snapshot_length.lock()
+    /// Returns the space that the log reserves for removals.
+    pub fn get_removal_length(&self) -> u64 {
+        *self.directory.removal_length.lock()
     }
 
     /// Waits for the log's writes and unlocks the directory. Blocks. Nothing may use the storage
     /// afterwards.
     pub fn close(&self) {
         self.log.stop_writer();
+        self.state
+            .pages
+            .list_open()
+            .iter()
+            .for_each(|store| store.close());
         if let Err(error) = self.directory.handle.unlock() {
             tracing::error!("cannot unlock {}: {error}", self.directory.path.display());
         }
@@ -152,8 +189,9 @@ impl Storage {
 
     /// Empties the storage and keeps copies of the files. Raft must be stopped.
     pub async fn discard(&self) {
-        self.directory.keep_copy(LOG_FILE, "diverged");
-        self.directory.keep_copy(SNAPSHOT_FILE, "diverged");
+        self.directory.keep_copy(LOG_FILE, DIVERGED_EXTENSION);
+        self.directory.keep_copy(SNAPSHOT_FILE, DIVERGED_EXTENSION);
+        self.state.pages.select_unused_store();
         self.log.clear().await;
         self.state.clear().await;
     }

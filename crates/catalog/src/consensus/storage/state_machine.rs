@@ -1,10 +1,15 @@
-//! The applied catalog and its snapshots. A snapshot is an immutable version of the state in
-//! memory, which other threads encode for the disk or a peer while entries keep being applied.
+//! The applied catalog and its snapshots. A snapshot is an immutable version of the state, whose
+//! new pages other threads write to the disk or a peer while entries keep being applied. Applying an entry
+//! writes nothing.
 
 use std::{
     fs::{self, File},
-    io::{self, BufWriter, Read, Write},
-    sync::Arc,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
 use futures::{Stream, TryStreamExt};
@@ -15,6 +20,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use splitkey_pages::{PinnedManifest, catch_read_error};
 use tokio::{
     sync::{Mutex as AsyncMutex, OwnedMutexGuard, watch},
     task::spawn_blocking,
@@ -22,22 +28,33 @@ use tokio::{
 
 use super::{
     directory::{Directory, SNAPSHOT_FILE, WRITE_RETRY_INTERVAL},
-    frames::{FrameReader, FrameWriter},
     log_store::LogStore,
     log_writer::WriteRequest,
+    page_stores::{NumberedStore, PageStores},
+    snapshot_file::{PagedState, SnapshotContent, read_snapshot, write_snapshot},
 };
 use crate::{
     consensus::{
-        encoding::{decode_message, encode_message},
+        encoding::decode_message,
         position::SharedPosition,
         types::{Entry, LogHistory, LogId, StoredMembership, Types},
     },
-    state::{CatalogState, Outcome},
+    state::{CatalogState, FormatVersion, Outcome},
 };
 
 /// A snapshot is taken when the log after the last one exceeds both this length and half of that
-/// snapshot's, which keeps the bytes written proportional to the bytes proposed.
+/// snapshot file's, which keeps the bytes written proportional to the bytes proposed.
 const MIN_LOG_LENGTH_PER_SNAPSHOT: u64 = 1 << 20;
+/// A start stages the snapshot's open publications again, so the end of a longer one causes a snapshot.
+const MAX_ENDED_BATCH_COUNT: usize = 2;
+/// Enough to list about 15 million paths.
+const MAX_REMOVAL_LENGTH: u64 = 1 << 30;
+const APPLY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// SQLite reports a failed read as damage, so neither can be told from the other.
+#[derive(Debug, thiserror::Error)]
+#[error("its pages are unreadable: {0}")]
+pub(super) struct PageLoadError(io::Error);
 
 /// What the consensus layer derives from the applied entries.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -100,25 +117,6 @@ impl Applied {
         Ok(None)
     }
 
-    /// Returns the number of bytes written.
-    pub fn write_to(&self, output: impl Write) -> io::Result<u64> {
-        let mut frames = FrameWriter { output, offset: 0 };
-        frames.write_frame(&encode_message(&self.progress))?;
-        let mut buffered = BufWriter::with_capacity(256 << 10, &mut frames);
-        self.catalog.write_snapshot(&mut buffered)?;
-        buffered.into_inner()?.write_frame(&[])?;
-        frames.flush()?;
-        Ok(frames.offset)
-    }
-
-    pub fn read_from(input: impl Read) -> io::Result<Self> {
-        let mut frames = FrameReader::new(input);
-        let progress = decode_message(&frames.read_frame()?)?;
-        let catalog = Arc::new(CatalogState::read_snapshot(&mut frames)?);
-        io::copy(&mut frames, &mut io::sink())?;
-        Ok(Self::from_snapshot(progress, catalog))
-    }
-
     pub fn into_snapshot(self: Arc<Self>) -> SnapshotOf<Types, Arc<Self>> {
         let meta = SnapshotMeta {
             last_log_id: self.progress.log_id,
@@ -140,13 +138,25 @@ pub struct StateStore {
     log: LogStore,
     /// The latest snapshot. One that was installed may not be on the disk yet.
     snapshot: Mutex<Arc<Applied>>,
-    /// Held during file I/O, so the consensus thread never takes it.
-    snapshot_file_lock: Mutex<()>,
+    pub pages: PageStores,
+    snapshot_file_length: Mutex<u64>,
+    /// Those that the snapshot file may have after a crash. Held during file I/O, so the consensus thread
+    /// never takes it.
+    saved_manifests: Mutex<Vec<PinnedManifest>>,
     state_machine_lock: Arc<AsyncMutex<()>>,
+    /// Set while an incarnation waits for `state_machine_lock`.
+    is_state_machine_awaited: AtomicBool,
+    /// Set while the next entry needs a page that cannot be read.
+    is_apply_blocked: AtomicBool,
 }
 
 impl StateStore {
-    pub(super) fn new(directory: Arc<Directory>, log: LogStore, position: SharedPosition) -> Self {
+    pub(super) fn new(
+        directory: Arc<Directory>,
+        pages: PageStores,
+        log: LogStore,
+        position: SharedPosition,
+    ) -> Self {
         Self {
             directory,
             position,
@@ -154,7 +164,11 @@ impl StateStore {
             catalog: watch::Sender::default(),
             snapshot: Mutex::default(),
             log,
-            snapshot_file_lock: Mutex::default(),
+            pages,
+            snapshot_file_length: Mutex::default(),
+            saved_manifests: Mutex::default(),
+            is_state_machine_awaited: AtomicBool::new(false),
+            is_apply_blocked: AtomicBool::new(false),
             state_machine_lock: Arc::default(),
         }
     }
@@ -173,16 +187,49 @@ impl StateStore {
 
     /// Waits until the previous incarnation has dropped its state machine.
     pub async fn acquire_state_machine(self: &Arc<Self>) -> StateMachine {
+        self.is_state_machine_awaited.store(true, SeqCst);
+        let guard = self.state_machine_lock.clone().lock_owned().await;
+        self.is_state_machine_awaited.store(false, SeqCst);
+        self.is_apply_blocked.store(false, SeqCst);
         StateMachine {
-            _guard: self.state_machine_lock.clone().lock_owned().await,
+            _guard: guard,
             store: self.clone(),
         }
     }
 
+    pub fn is_apply_blocked(&self) -> bool {
+        self.is_apply_blocked.load(SeqCst)
+    }
+
     pub fn is_snapshot_due(&self) -> bool {
-        let index = self.snapshot.lock().progress.log_id.next_index();
-        let length = *self.directory.snapshot_length.lock();
-        self.log.estimate_length_from(index) > MIN_LOG_LENGTH_PER_SNAPSHOT.max(length / 2)
+        let (snapshot, applied) = (self.snapshot.lock().clone(), self.get_applied());
+        let (old, new) = (&snapshot.catalog, &applied.catalog);
+        let has_ended_publication = old.iter_publications().any(|(id, _)| {
+            new.get_reserved_blobs(id).is_none()
+                && (old.get_reserved_blobs(id))
+                    .is_some_and(|batches| batches.len() > MAX_ENDED_BATCH_COUNT)
+        });
+        let max_length = MIN_LOG_LENGTH_PER_SNAPSHOT.max(*self.snapshot_file_length.lock() / 2);
+        // Only a snapshot in format 7 moves a migrated catalog out of memory.
+        let is_migrated = snapshot.progress.log_id.is_some()
+            && old.get_format_version() < FormatVersion::SEVENTH
+            && new.get_format_version() >= FormatVersion::SEVENTH;
+        is_migrated
+            || has_ended_publication
+            || self
+                .log
+                .estimate_length_from(snapshot.progress.log_id.next_index())
+                > max_length
+    }
+
+    pub(super) fn has_saved_pages(&self) -> bool {
+        !self.saved_manifests.lock().is_empty()
+    }
+
+    fn record_file_length(&self, length: u64) {
+        let page_length = self.pages.get_current().store.get_statistics().stored_size;
+        *self.snapshot_file_length.lock() = length;
+        *self.directory.removal_length.lock() = (length + page_length).min(MAX_REMOVAL_LENGTH);
     }
 
     pub(super) fn load_snapshot(&self) -> io::Result<()> {
@@ -190,8 +237,21 @@ impl StateStore {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             result => result?,
         };
-        let applied = Arc::new(Applied::read_from(&file)?);
-        *self.directory.snapshot_length.lock() = file.metadata()?.len();
+        let length = file.metadata()?.len();
+        let applied = Arc::new(match read_snapshot(&file)? {
+            (progress, SnapshotContent::Whole(catalog)) => {
+                Applied::from_snapshot(progress, catalog)
+            }
+            (progress, SnapshotContent::Paged(paged)) => {
+                let store = self.pages.select_store(paged.store_number);
+                let catalog = (store.load_value(&paged.manifest))
+                    .and_then(CatalogState::from_stored_state)
+                    .map_err(|cause| io::Error::other(PageLoadError(cause)))?;
+                *self.saved_manifests.lock() = vec![store.pin_manifest(paged.manifest)?];
+                Applied::from_snapshot(progress, Arc::new(catalog))
+            }
+        });
+        self.record_file_length(length);
         *self.snapshot.lock() = applied.clone();
         self.set_applied(applied);
         Ok(())
@@ -205,7 +265,7 @@ impl StateStore {
 
     /// Takes effect at once, so that an origin whose disk refuses writes still serves. The snapshot
     /// file is written before any later change of the log.
-    fn replace_state(self: &Arc<Self>, applied: Arc<Applied>) {
+    pub fn replace_state(self: &Arc<Self>, applied: Arc<Applied>) {
         drop_in_background(std::mem::replace(
             &mut *self.snapshot.lock(),
             applied.clone(),
@@ -235,20 +295,57 @@ impl StateStore {
     /// Writes the applied state to the snapshot file, and returns it. An empty state has no file.
     /// Blocks.
     fn save_snapshot(&self) -> io::Result<Arc<Applied>> {
-        let _guard = self.snapshot_file_lock.lock();
+        let mut saved_manifests = self.saved_manifests.lock();
         let (directory, applied) = (&self.directory, self.get_applied());
+        let NumberedStore { number, store } = self.pages.get_current();
         let (path, mut length) = (directory.path.join(SNAPSHOT_FILE), 0);
+        let replaced_count = saved_manifests.len();
         if applied.progress.log_id.is_some() {
             directory.update_format_marker(applied.catalog.get_format_version())?;
-            directory.replace_file(SNAPSHOT_FILE, |file| {
-                applied.write_to(file).map(|written| length = written)
+            let stored = applied.catalog.to_stored_state();
+            let pinned = stored.map(|stored| store.save_value(&stored)).transpose();
+            let pinned = pinned.inspect_err(|error| {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    self.pages.replace_damaged_store();
+                }
             })?;
+            let content = match &pinned {
+                Some(pinned) => SnapshotContent::Paged(PagedState {
+                    store_number: number,
+                    manifest: pinned.manifest.clone(),
+                }),
+                None => SnapshotContent::Whole(applied.catalog.clone()),
+            };
+            directory.replace_file(SNAPSHOT_FILE, |file| {
+                write_snapshot(&applied.progress, &content, file).map(|written| length = written)
+            })?;
+            saved_manifests.extend(pinned);
         } else if path.try_exists()? {
             fs::remove_file(path)?;
         }
         directory.handle.sync_all()?;
-        *self.directory.snapshot_length.lock() = length;
+        saved_manifests.drain(..replaced_count);
+        self.record_file_length(length);
+        if let Err(error) = self.pages.remove_earlier_stores(number) {
+            tracing::warn!("cannot delete an unused page store of the catalog: {error}");
+        }
         Ok(applied)
+    }
+
+    /// Returns the state after `entries`, and their outcomes. Blocks.
+    fn apply_entries(&self, entries: &[Entry]) -> io::Result<(Applied, Vec<Option<Outcome>>)> {
+        let mut applied = Applied::clone(&self.get_applied());
+        let old_version = applied.catalog.get_format_version();
+        let outcomes = entries
+            .iter()
+            .map(|entry| applied.apply_entry(entry.clone()));
+        let outcomes = outcomes.collect::<io::Result<Vec<_>>>()?;
+        let version = applied.catalog.get_format_version();
+        if version > old_version {
+            // After a failure, the next snapshot tries again.
+            let _ = self.directory.update_format_marker(version);
+        }
+        Ok((applied, outcomes))
     }
 }
 
@@ -276,21 +373,23 @@ impl RaftStateMachine<Types> for StateMachine {
         Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         let (entries, responders): (Vec<_>, Vec<_>) = entries.try_collect().await?;
-        let mut applied = Applied::clone(&self.store.get_applied());
-        let directory = self.store.directory.clone();
-        let (outcomes, applied) = spawn_blocking(move || {
-            let old_version = applied.catalog.get_format_version();
-            let outcomes = entries.into_iter().map(|entry| applied.apply_entry(entry));
-            let outcomes = outcomes.collect::<io::Result<Vec<_>>>();
-            let version = applied.catalog.get_format_version();
-            if version > old_version {
-                // After a failure, the next snapshot tries again.
-                let _ = directory.update_format_marker(version);
+        let entries = Arc::<[Entry]>::from(entries);
+        // An unreadable page has no effect on the state and gives no outcome, because other origins may
+        // read it. Meanwhile this origin's barriers fail.
+        let (applied, outcomes) = loop {
+            let (store, entries) = (self.store.clone(), entries.clone());
+            let attempt =
+                spawn_blocking(move || catch_read_error(|| store.apply_entries(&entries)));
+            let result = attempt.await?;
+            self.store.is_apply_blocked.store(result.is_err(), SeqCst);
+            match result {
+                Ok(result) => break result?,
+                Err(error) if self.store.is_state_machine_awaited.load(SeqCst) => {
+                    return Err(error.into());
+                }
+                Err(_) => tokio::time::sleep(APPLY_RETRY_INTERVAL).await,
             }
-            (outcomes, applied)
-        })
-        .await?;
-        let outcomes = outcomes?;
+        };
         self.store.set_applied(Arc::new(applied));
         for (responder, outcome) in responders.into_iter().zip(outcomes) {
             if let Some(responder) = responder {

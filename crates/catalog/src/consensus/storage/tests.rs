@@ -9,6 +9,8 @@ use tempfile::TempDir;
 use super::*;
 use crate::consensus::types::{Entry, LeaderId, LogId};
 
+const CACHE_SIZE: usize = 1 << 20;
+
 fn create_entry(index: u64) -> Entry {
     Entry {
         log_id: LogId::new(
@@ -27,7 +29,7 @@ fn load_files(files: &[(&str, &[u8])]) -> (Storage, TempDir) {
     for (name, content) in files {
         fs::write(directory.path().join(name), content).unwrap();
     }
-    let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+    let storage = Storage::open(directory.path(), SharedPosition::default(), CACHE_SIZE).unwrap();
     storage.load();
     // A write in progress would keep `directory` from being deleted.
     futures::executor::block_on(tokio::task::unconstrained(storage.log.flush()));
@@ -104,7 +106,8 @@ async fn entries_past_the_durable_length_are_written_again_at_load() {
     let count_bytes_written_by_load = async |content: &[u8]| {
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join(LOG_FILE), content).unwrap();
-        let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+        let storage =
+            Storage::open(directory.path(), SharedPosition::default(), CACHE_SIZE).unwrap();
         storage.load();
         storage
             .log
@@ -168,7 +171,7 @@ async fn any_damage_to_either_file_is_detected() {
 #[test]
 fn directory_is_locked() {
     let directory = tempfile::tempdir().unwrap();
-    let open_storage = || Storage::open(directory.path(), SharedPosition::default());
+    let open_storage = || Storage::open(directory.path(), SharedPosition::default(), CACHE_SIZE);
     let _storage = open_storage().unwrap();
     assert!(
         open_storage().is_err_and(|error| error.to_string().contains("in use by another origin"))
@@ -187,7 +190,7 @@ async fn rejected_files_stay_until_the_log_changes() {
     for (name, content) in files {
         fs::write(directory.path().join(name), content).unwrap();
     }
-    let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+    let storage = Storage::open(directory.path(), SharedPosition::default(), CACHE_SIZE).unwrap();
     storage.load();
     storage.close();
     for (name, content) in files {
@@ -230,7 +233,7 @@ async fn appends_continue_after_a_failed_compaction() {
 #[tokio::test]
 async fn reservation_fails_until_the_log_is_loaded() {
     let directory = tempfile::tempdir().unwrap();
-    let storage = Storage::open(directory.path(), SharedPosition::default()).unwrap();
+    let storage = Storage::open(directory.path(), SharedPosition::default(), CACHE_SIZE).unwrap();
     assert!(storage.log.reserve_space(1).await.is_err());
     storage.load();
     storage.log.flush().await;

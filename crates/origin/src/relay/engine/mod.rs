@@ -33,7 +33,7 @@ use crate::{
     admission::{Admission, EdgeIndex, Queue, Stage, count_items_ahead},
     connection::{
         Connection, Context, Ending, Environment, Established, InputOffset, LookupRequest, Peer,
-        ServedBlobs, Transition, WorkerAction, abort,
+        Prefetch, ServedBlobs, Transition, WorkerAction, abort,
     },
     metrics::{METRICS, SentKind, add_link_overhead},
 };
@@ -77,6 +77,7 @@ pub struct Engine {
     /// Of the latest input.
     input_epoch: InputEpoch,
     next_lookups: Vec<(ConnectionKey, Vec<LookupRequest>)>,
+    pub(super) next_prefetches: Vec<(ConnectionKey, Box<Prefetch>)>,
     tagging: splitkey_tagging::Tagging,
     /// Links with queued handshakes or bodies, which take turns.
     scheduler: Scheduler,
@@ -143,6 +144,7 @@ impl Engine {
             next_batch: Vec::new(),
             input_epoch: InputEpoch::default(),
             next_lookups: Vec::new(),
+            next_prefetches: Vec::new(),
             tagging: dependencies.tagging.clone(),
             scheduler: Scheduler::new(),
             saturated_at: None,
@@ -269,6 +271,7 @@ impl Engine {
             Ok(WorkerAction::Wait) => {}
             Ok(WorkerAction::StartBarrier(end)) => self.next_batch.push((key, end)),
             Ok(WorkerAction::LookUpBlobs(requests)) => self.next_lookups.push((key, requests)),
+            Ok(WorkerAction::Prefetch(prefetch)) => self.next_prefetches.push((key, prefetch)),
             Ok(WorkerAction::RunHandshake { is_first }) => {
                 self.scheduler.add_handshake(link.get_edge_index());
                 if is_first {
@@ -352,6 +355,14 @@ impl Engine {
                 connection.complete_lookup(&lookups, context)
             });
         }
+        self.environment.response_counts.flush();
+    }
+
+    pub(super) fn complete_prefetch(&mut self, key: ConnectionKey, has_failed: bool, now: Instant) {
+        self.update(key, now, |connection, context| {
+            connection
+                .run_scheduled(|established| established.complete_prefetch(has_failed, context))
+        });
         self.environment.response_counts.flush();
     }
 
@@ -648,6 +659,8 @@ impl Engine {
 
     /// Whether [`Self::run`] or [`Self::take_barrier_batch`] has work that needs no outside event.
     pub(crate) fn has_ready_work(&self) -> bool {
-        self.scheduler.has_runnable_link() || !self.next_batch.is_empty()
+        self.scheduler.has_runnable_link()
+            || !self.next_batch.is_empty()
+            || !self.next_prefetches.is_empty()
     }
 }

@@ -1,4 +1,4 @@
-//! A shard's lookups of blobs.
+//! A shard's lookups of blobs, and its reads of the catalog.
 
 use std::{
     task::{Context, Poll},
@@ -9,12 +9,18 @@ use futures::StreamExt;
 
 use super::Shard;
 use crate::relay::{
+    engine::ConnectionKey,
     lookup::{LookupBatch, RemoteLookup},
     moderation::Moderation,
 };
 
 /// While this many batches of lookups run, further lookups collect in the next batch.
 const MAX_LOOKUP_BATCH_COUNT: usize = 4;
+
+pub(super) struct PrefetchResult {
+    key: ConnectionKey,
+    has_failed: bool,
+}
 
 impl Shard {
     pub(super) fn drive_lookups(&mut self, moderation: &Moderation, now: Instant) {
@@ -35,7 +41,18 @@ impl Shard {
             {
                 self.engine.complete_lookups(results, now);
             }
-            if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
+            while let Poll::Ready(Some(Ok(PrefetchResult { key, has_failed }))) =
+                (self.prefetches).poll_next_unpin(&mut Context::from_waker(&self.waker))
+            {
+                self.engine.complete_prefetch(key, has_failed, now);
+            }
+            if let Some((key, prefetch)) = self.engine.next_prefetches.pop() {
+                self.prefetches
+                    .push(self.runtime.spawn_blocking(move || PrefetchResult {
+                        key,
+                        has_failed: prefetch.run().is_err(),
+                    }));
+            } else if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
                 && let Some(batch) = self.engine.take_lookup_batch()
             {
                 // The worker wakes then anyway, so a second attempt saves two wake-ups.

@@ -25,6 +25,7 @@ use tokio::{
 };
 
 pub(super) use self::links::{READ_LENGTH, get_shard_index};
+use self::lookups::PrefetchResult;
 use self::{
     barriers::PROBE_INTERVAL,
     links::{Socket, SocketRead},
@@ -94,6 +95,7 @@ pub(super) struct Shard {
     remote_lookups: FuturesUnordered<JoinHandle<LookupResults>>,
     /// Batches whose disk reads the kernel has begun, each with the time of its second attempt.
     deferred_lookups: VecDeque<(Instant, LookupBatch)>,
+    prefetches: FuturesUnordered<JoinHandle<PrefetchResult>>,
     probe_at: Instant,
     /// With the time of the next check.
     request_wait: Option<(oneshot::Sender<()>, Instant)>,
@@ -142,6 +144,7 @@ impl Shard {
             lookups: FuturesUnordered::new(),
             remote_lookups: FuturesUnordered::new(),
             deferred_lookups: VecDeque::new(),
+            prefetches: FuturesUnordered::new(),
             probe_at: now,
             request_wait: None,
             drain_signals: Vec::new(),

@@ -1,0 +1,216 @@
+//! Repairs the catalog's unreadable pages from other origins, and collects the unused ones.
+
+use std::{io, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use splitkey_link::{Endpoint, wait_for_tick};
+use splitkey_pages::{Export, PageHash, PageStore};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{
+    messages::Request,
+    metrics::METRICS,
+    node::Node,
+    snapshot_transfer::{guard_transfer, receive_state},
+    transport::run_with_timeout,
+    types::get_newest_members,
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const COLLECTION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const PAGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A store that has needed this many repairs is replaced, because a scan finds one damaged page at a time.
+const MAX_REPAIRED_PAGE_COUNT: usize = 16;
+/// Checks after which a page that no peer has sent counts as unobtainable.
+const MAX_REPAIR_ATTEMPT_COUNT: usize = 3;
+
+/// A stopping runtime waits for its blocking tasks.
+struct CancelCollectionOnDrop(Option<Arc<PageStore>>);
+
+impl Drop for CancelCollectionOnDrop {
+    fn drop(&mut self) {
+        self.0.as_deref().map(PageStore::stop_collections);
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> T {
+    match spawn_blocking(run).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is stopping.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+impl Node {
+    /// Never returns.
+    pub(super) async fn run_page_collection(&self) {
+        let mut states = self.storage.state.subscribe_applied();
+        loop {
+            let store = self.storage.state.pages.get_current().store;
+            if !store.is_collection_due() {
+                drop(store);
+                let _ = states.changed().await;
+                wait_for_tick(CHECK_INTERVAL).await;
+                continue;
+            }
+            let mut guard = CancelCollectionOnDrop(Some(store.clone()));
+            let result = run_blocking(move || store.collect_garbage()).await;
+            guard.0 = None;
+            match result {
+                Ok(page_count) => {
+                    tracing::debug!(page_count, "collected the catalog's unused pages")
+                }
+                Err(error) => {
+                    if error.kind() != io::ErrorKind::Interrupted {
+                        tracing::warn!("cannot collect the catalog's unused pages: {error}");
+                    }
+                    sleep(COLLECTION_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Also updates the metrics of the page store. Never returns.
+    pub(super) async fn run_page_repair(&self) {
+        let (state, mut attempt_count, mut counted_reads) = (&self.storage.state, 0, 0);
+        let mut repaired_count = 0;
+        loop {
+            wait_for_tick(CHECK_INTERVAL).await;
+            let statistics = state.pages.get_current().store.get_statistics();
+            METRICS.page_cache_bytes.set(statistics.cached_size as i64);
+            METRICS.page_store_bytes.set(statistics.stored_size as i64);
+            (METRICS.page_reads).inc_by(statistics.read_count.saturating_sub(counted_reads));
+            counted_reads = statistics.read_count;
+            let mut unreadable_count = 0;
+            for store in state.pages.list_open() {
+                if store.has_unreadable_pages() {
+                    METRICS.disk_errors.inc();
+                    unreadable_count += self.repair_pages(store, &mut repaired_count).await;
+                }
+            }
+            METRICS.unreadable_pages.set(unreadable_count as i64);
+            let is_stuck = state.is_apply_blocked() || state.pages.is_replacing();
+            attempt_count = if is_stuck { attempt_count + 1 } else { 0 };
+            if attempt_count >= MAX_REPAIR_ATTEMPT_COUNT {
+                attempt_count = 0;
+                self.replace_unreadable_state().await;
+            }
+        }
+    }
+
+    fn list_peers(&self) -> Vec<Endpoint> {
+        let membership = self.storage.state.get_applied().progress.membership.clone();
+        let members = get_newest_members(membership.membership()).into_values();
+        let mut peers = Vec::from_iter(members.map(|(_, member)| member.endpoint.clone()));
+        peers.extend(self.transport.configured.iter().cloned());
+        peers.retain(|peer| peer.name != self.endpoint.name);
+        peers.sort_by(|left, right| left.name.cmp(&right.name));
+        peers.dedup_by(|left, right| left.name == right.name);
+        peers
+    }
+
+    /// Returns the number of pages that remain unreadable. `repaired_count` is that of the current store.
+    async fn repair_pages(&self, store: Arc<PageStore>, repaired_count: &mut usize) -> usize {
+        let recheck_pages = || {
+            let store = store.clone();
+            run_blocking(move || store.recheck_unreadable_pages())
+        };
+        let (mut hashes, peers) = (recheck_pages().await, self.list_peers());
+        let (mut is_malformed, initial_count) = (false, hashes.len());
+        for peer in peers {
+            if hashes.is_empty() {
+                break;
+            }
+            let request = Request::GetPages(hashes.clone());
+            let reply = (self.transport).call::<Vec<Bytes>>(&peer, &request, PAGE_REQUEST_TIMEOUT);
+            if let Ok(records) = reply.await
+                && !records.is_empty()
+            {
+                let (page_count, store) = (records.len(), store.clone());
+                tracing::warn!(
+                    page_count,
+                    source = peer.name,
+                    "repairing pages of the catalog"
+                );
+                if let Err(error) = run_blocking(move || store.repair_pages(records)).await {
+                    tracing::error!("cannot write repaired pages of the catalog: {error}");
+                    is_malformed |= error.kind() == io::ErrorKind::InvalidData;
+                }
+                hashes = recheck_pages().await;
+            }
+        }
+        let state = self.storage.state.clone();
+        if Arc::ptr_eq(&store, &state.pages.get_current().store) {
+            *repaired_count += initial_count.saturating_sub(hashes.len());
+            if is_malformed || *repaired_count >= MAX_REPAIRED_PAGE_COUNT {
+                *repaired_count = 0;
+                run_blocking(move || state.pages.replace_damaged_store()).await;
+            }
+        }
+        hashes.len()
+    }
+
+    /// Returns those of the pages that this origin has, including any that no snapshot has written yet.
+    pub(super) async fn find_pages(&self, hashes: Vec<PageHash>) -> anyhow::Result<Vec<Bytes>> {
+        let stored = self.storage.state.get_applied().catalog.to_stored_state();
+        let export = run_blocking(move || Export::new(stored)).await?;
+        Ok(run_blocking(move || export.find_records(&hashes)).await)
+    }
+
+    /// For when the peers have gone past the state that this origin cannot read.
+    async fn replace_unreadable_state(&self) {
+        if self.storage.state.is_apply_blocked() {
+            self.transfer_leadership().await;
+        }
+        for peer in self.list_peers() {
+            match self.copy_state_from(&peer).await {
+                Ok(()) => {
+                    return tracing::warn!(source = peer.name, "replaced the damaged catalog");
+                }
+                Err(error) => tracing::warn!("cannot copy the catalog of {}: {error:#}", peer.name),
+            }
+        }
+    }
+
+    /// Keeps the log and the vote, so nothing that this origin has acknowledged is lost.
+    async fn copy_state_from(&self, peer: &Endpoint) -> anyhow::Result<()> {
+        let state = &self.storage.state;
+        let (store, mut connection) = (
+            state.pages.get_current().store,
+            self.transport.connect(peer).await?,
+        );
+        let _guard = guard_transfer(connection.get_ref().get_ref().0)?;
+        let request = async {
+            connection.send_message(&Request::GetState).await?;
+            connection.receive_reply::<()>().await
+        };
+        run_with_timeout(self.transport.request_timeout, request).await?;
+        let (applied, _) = receive_state(connection, store).await?;
+        let log_id = applied.progress.log_id.context("it is empty")?;
+        // The applied position may not go back, because barriers have seen it.
+        let is_usable = || {
+            self.storage.log.contains_entry(&log_id)
+                && Some(log_id) >= state.get_applied().progress.log_id
+        };
+        ensure!(
+            is_usable(),
+            "entry {log_id} is not ahead in this origin's log"
+        );
+        let replace_state = async {
+            ensure!(
+                is_usable(),
+                "this origin has applied entries after {log_id}"
+            );
+            state.replace_state(Arc::new(applied));
+            state
+                .pages
+                .list_open()
+                .iter()
+                .for_each(|store| store.forget_unreadable_pages());
+            Ok(())
+        };
+        (self.restart_raft(self.get_position().node_id, replace_state)).await?
+    }
+}

@@ -1,0 +1,70 @@
+//! A snapshot on a disk or a connection: a frame with the progress, then a stream of frames. Before catalog
+//! format 7 that stream is the whole state, and from then on only its manifest.
+
+use std::{
+    io::{self, BufWriter, Read, Write},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use splitkey_pages::Manifest;
+
+use super::{
+    frames::{FrameReader, FrameWriter},
+    state_machine::Progress,
+};
+use crate::{
+    consensus::encoding::{decode_message, encode_message},
+    state::CatalogState,
+};
+
+/// Takes the place of a whole state's format version.
+const MANIFEST_TAG: [u8; 8] = *b"manifest";
+
+#[derive(Serialize, Deserialize)]
+pub struct PagedState {
+    /// Has no meaning on a connection.
+    pub store_number: u64,
+    pub manifest: Manifest,
+}
+
+pub enum SnapshotContent {
+    Whole(Arc<CatalogState>),
+    Paged(PagedState),
+}
+
+/// Returns the number of bytes written.
+pub fn write_snapshot(
+    progress: &Progress,
+    content: &SnapshotContent,
+    output: impl Write,
+) -> io::Result<u64> {
+    let mut frames = FrameWriter { output, offset: 0 };
+    frames.write_frame(&encode_message(progress))?;
+    let mut buffered = BufWriter::with_capacity(256 << 10, &mut frames);
+    match content {
+        SnapshotContent::Whole(catalog) => catalog.write_snapshot(&mut buffered)?,
+        SnapshotContent::Paged(paged) => {
+            buffered.write_all(&MANIFEST_TAG)?;
+            buffered.write_all(&encode_message(paged))?;
+        }
+    }
+    buffered.into_inner()?.write_frame(&[])?;
+    frames.flush()?;
+    Ok(frames.offset)
+}
+
+/// Reads nothing after the snapshot.
+pub fn read_snapshot(input: impl Read) -> io::Result<(Progress, SnapshotContent)> {
+    let (mut frames, mut tag) = (FrameReader::new(input), [0; 8]);
+    let progress = decode_message(&frames.read_frame()?)?;
+    frames.read_exact(&mut tag)?;
+    if tag == MANIFEST_TAG {
+        let mut bytes = Vec::new();
+        frames.read_to_end(&mut bytes)?;
+        return Ok((progress, SnapshotContent::Paged(decode_message(&bytes)?)));
+    }
+    let catalog = CatalogState::read_snapshot(tag.chain(&mut frames))?;
+    io::copy(&mut frames, &mut io::sink())?;
+    Ok((progress, SnapshotContent::Whole(Arc::new(catalog))))
+}
