@@ -17,6 +17,7 @@ pub mod fill;
 pub mod fleet;
 pub mod frame;
 mod grant;
+mod huge_pages;
 mod identity;
 pub mod join;
 mod listener;
@@ -49,6 +50,7 @@ pub use credentials::{
 };
 pub use descriptor::duplicate_descriptor;
 pub use grant::{Grant, Placement};
+pub use huge_pages::map_code_with_huge_pages;
 pub use identity::{Endpoint, PeerIdentity, Role, validate_name};
 pub use listener::NodeListener;
 pub use listener_set::{ACCEPT_RETRY_DELAY, Listener, Listeners};

@@ -68,6 +68,12 @@ impl Cli {
             let last_descriptor = descriptor_limit.min(DESCRIPTOR_TABLE_SIZE) as i32 - 1;
             rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_descriptor)
                 .context("cannot grow the descriptor table")?;
+            // This reads tens of megabytes, which must not delay the start.
+            std::thread::spawn(|| {
+                if let Err(error) = splitkey_link::map_code_with_huge_pages() {
+                    tracing::debug!(%error, "cannot map the code with huge pages");
+                }
+            });
         }
         let core_count = std::thread::available_parallelism()?.get();
         let thread_count = match self.command {

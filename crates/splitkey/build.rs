@@ -1,0 +1,6 @@
+//! Aligns the executable's segments, so that the kernel can map them with huge pages.
+
+fn main() {
+    println!("cargo::rerun-if-changed=build.rs");
+    println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
+}
