@@ -7,6 +7,7 @@ mod choice;
 mod descriptors;
 mod serving;
 mod tls_options;
+mod workers;
 
 use anyhow::Result;
 use splitkey_harness::{Cluster, ClusterOptions};

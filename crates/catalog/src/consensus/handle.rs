@@ -70,15 +70,17 @@ impl BarrierHandle {
         if let Some(wake_time) = node.barrier.run_as_handle(&self.caller) {
             (schedule.awaits_replies, schedule.wake_time) = (true, wake_time);
         }
-        let next_round_time = node.barrier.get_next_round_time();
+        let next_round = node.barrier.get_next_round();
+        let next_round_time = next_round.map(|round| round.time);
         if mem::replace(&mut self.next_round_time, next_round_time) != next_round_time {
             self.previous_request_count = mem::take(&mut self.request_count);
         }
-        if let Some(mut time) = next_round_time.filter(|_| self.previous_request_count > 1) {
+        if let Some(round) = next_round.filter(|_| self.previous_request_count > 1) {
+            let mut time = round.time;
             if !schedule.awaits_replies {
                 time -= SUBMISSION_MARGIN;
                 if time <= Instant::now() && self.request_count > 0 {
-                    time += node.config.barrier_interval;
+                    time += round.interval;
                 }
             }
             schedule.submission_time = Some(time);

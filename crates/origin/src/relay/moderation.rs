@@ -1,8 +1,9 @@
 //! Input moderation, which is to links what interrupt moderation is to a network card.
 //!
 //! A wake-up costs as much as several requests, so a worker whose connections would wake it more than
-//! three times per interval reads its links only once per interval. A lone client is never delayed, and
-//! neither is input for a saturated worker. journal/light-load.md has the measurements.
+//! three times per interval reads its links only once per interval. The interval grows with the
+//! origin's load, since at light load it saves little for its latency. A lone client is never delayed, and
+//! neither is input for a saturated worker. journal/light-load.md and fixed-costs.md have the measurements.
 //!
 //! The reads are at multiples of the interval in Unix time, so that an edge can collect its input for
 //! several origins with one wake-up (journal/read-schedule.md). A wrong clock costs only that saving.
@@ -11,16 +12,20 @@ use std::time::{Duration, Instant};
 
 use splitkey_link::frame::ReadTime;
 
-/// The rate of input is counted over this many intervals.
-const INTERVALS_PER_SAMPLE: u32 = 8;
-const MIN_INPUTS_PER_INTERVAL: u32 = 3;
+const SAMPLE_PERIOD: Duration = Duration::from_millis(64);
+/// From this many inputs per second at all workers together, the configured interval applies in full.
+const FULL_RATE: f64 = 16_000.0;
+/// Each interval divides the longer ones, so that origins with different intervals share read times.
+const INTERVAL_FRACTIONS: [f64; 3] = [1.0, 0.5, 0.25];
+const MIN_INPUTS_PER_INTERVAL: f64 = 3.0;
 
 /// Output waits this long for a barrier's responses, so that both share a write.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_millis(1);
 
 pub(super) struct Moderation {
+    max_interval: Duration,
+    /// Zero while input is read at once.
     interval: Duration,
-    is_active: bool,
     sample_start_time: Instant,
     input_count: u32,
     next_read_time: Instant,
@@ -29,11 +34,11 @@ pub(super) struct Moderation {
 }
 
 impl Moderation {
-    /// An `interval` of zero disables moderation.
-    pub fn new(interval: Duration, now: Instant) -> Self {
+    /// A `max_interval` of zero disables moderation.
+    pub fn new(max_interval: Duration, now: Instant) -> Self {
         Self {
-            interval,
-            is_active: false,
+            max_interval,
+            interval: Duration::ZERO,
             sample_start_time: now,
             input_count: 0,
             next_read_time: now,
@@ -43,16 +48,27 @@ impl Moderation {
 
     /// Records a read of the links. `input_count` is the number of times that a frame belonged to
     /// another connection than the frame before it.
-    pub fn record_read(&mut self, input_count: u32, unix_time: Duration, now: Instant) {
-        let phase = unix_time.as_nanos().checked_rem(self.interval.as_nanos());
-        self.next_read_time = now + self.interval - Duration::from_nanos(phase.unwrap_or(0) as u64);
+    pub fn record_read(
+        &mut self,
+        input_count: u32,
+        active_worker_count: usize,
+        unix_time: Duration,
+        now: Instant,
+    ) {
         self.input_count = self.input_count.saturating_add(input_count);
         let elapsed = now - self.sample_start_time;
-        if elapsed >= self.interval * INTERVALS_PER_SAMPLE {
-            self.is_active = (self.interval.saturating_mul(self.input_count))
-                > elapsed.saturating_mul(MIN_INPUTS_PER_INTERVAL);
+        if elapsed >= SAMPLE_PERIOD {
+            let rate = f64::from(self.input_count) / elapsed.as_secs_f64();
+            let fraction = rate * active_worker_count as f64 / FULL_RATE;
+            let mut fractions = INTERVAL_FRACTIONS.into_iter();
+            self.interval = (fractions.find(|step| *step <= fraction))
+                .map(|step| self.max_interval.mul_f64(step))
+                .filter(|interval| rate * interval.as_secs_f64() > MIN_INPUTS_PER_INTERVAL)
+                .unwrap_or_default();
             (self.sample_start_time, self.input_count) = (now, 0);
         }
+        let phase = unix_time.as_nanos().checked_rem(self.interval.as_nanos());
+        self.next_read_time = now + self.interval - Duration::from_nanos(phase.unwrap_or(0) as u64);
     }
 
     pub fn record_barrier_latency(&mut self, latency: Duration) {
@@ -61,7 +77,7 @@ impl Moderation {
 
     /// Returns the time until which an idle worker ignores its links.
     pub fn get_next_read_time(&self, now: Instant) -> Option<Instant> {
-        Some(self.next_read_time).filter(|time| self.is_active && now < *time)
+        Some(self.next_read_time).filter(|time| now < *time)
     }
 
     /// Returns the answer, but for its `timestamp`, to a `Timestamp` frame that is read at `unix_time`.
@@ -70,14 +86,14 @@ impl Moderation {
         ReadTime {
             timestamp: 0,
             unix_time: unix_time.as_micros() as u64,
-            interval: interval.filter(|_| self.is_active).unwrap_or(0),
+            interval: interval.unwrap_or(0),
         }
     }
 
     /// Returns the time until which output waits for the barrier that began at `barrier_start_time`.
     pub fn get_write_time(&self, barrier_start_time: Instant, now: Instant) -> Option<Instant> {
         Some(barrier_start_time + MAX_OUTPUT_DELAY)
-            .filter(|time| self.is_active && self.is_barrier_fast && now < *time)
+            .filter(|time| !self.interval.is_zero() && self.is_barrier_fast && now < *time)
     }
 }
 
@@ -85,30 +101,42 @@ impl Moderation {
 mod tests {
     use super::*;
 
-    const INTERVAL: Duration = Duration::from_millis(2);
+    const MAX_INTERVAL: Duration = Duration::from_millis(4);
 
     #[test]
-    fn reads_wait_for_a_multiple_of_the_interval_only_while_several_connections_share_one() {
+    fn reads_wait_for_a_multiple_of_an_interval_that_grows_with_the_input_rate() {
         let mut now = Instant::now();
-        let mut moderation = Moderation::new(INTERVAL, now);
+        let mut moderation = Moderation::new(MAX_INTERVAL, now);
         let mut disabled = Moderation::new(Duration::ZERO, now);
         let mut unix_time = Duration::from_micros(300);
-        for (input_count, is_delayed) in [(0, false), (2, true), (1, false)] {
-            for _ in 0..100 {
+        // Inputs per millisecond, active workers, and the expected interval in microseconds.
+        let cases = [
+            (0, 1, 0),
+            (2, 1, 0),
+            (5, 1, 1000),
+            (9, 1, 2000),
+            (20, 1, 4000),
+            (5, 4, 4000),
+            (2, 2, 0),
+        ];
+        for (input_count, worker_count, interval) in cases {
+            for _ in 0..200 {
                 now += Duration::from_millis(1);
                 unix_time += Duration::from_millis(1);
-                moderation.record_read(input_count, unix_time, now);
-                disabled.record_read(100, unix_time, now);
+                moderation.record_read(input_count, worker_count, unix_time, now);
+                disabled.record_read(100, worker_count, unix_time, now);
             }
-            let expected_time = now + Duration::from_micros(1700);
+            assert_eq!(moderation.describe_read(unix_time).interval, interval);
+            let delay = interval
+                .checked_sub(300)
+                .map(|delay| Duration::from_micros(delay.into()));
             assert_eq!(
                 moderation.get_next_read_time(now),
-                is_delayed.then_some(expected_time)
+                delay.map(|delay| now + delay)
             );
-            assert_eq!(moderation.get_next_read_time(expected_time), None);
             assert_eq!(
-                moderation.describe_read(unix_time).interval,
-                if is_delayed { 2000 } else { 0 }
+                moderation.get_next_read_time(now + delay.unwrap_or_default()),
+                None
             );
             assert_eq!(disabled.get_next_read_time(now), None);
         }
@@ -116,9 +144,9 @@ mod tests {
 
     #[test]
     fn output_waits_only_for_nearby_origins() {
-        let mut moderation = Moderation::new(INTERVAL, Instant::now());
+        let mut moderation = Moderation::new(MAX_INTERVAL, Instant::now());
         let now = Instant::now();
-        moderation.is_active = true;
+        moderation.interval = MAX_INTERVAL;
         moderation.record_barrier_latency(Duration::from_micros(200));
         assert_eq!(
             moderation.get_write_time(now, now),

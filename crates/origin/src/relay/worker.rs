@@ -151,7 +151,8 @@ impl Worker {
             self.last_batch_size = batch_size;
         }
         if has_read {
-            self.moderation.record_read(input_count, unix_time, now);
+            self.moderation
+                .record_read(input_count, self.active_worker_count, unix_time, now);
         }
     }
 

@@ -12,6 +12,7 @@ use std::{
 
 use super::{
     delay::select_slow_peers,
+    pacing::Pacing,
     peer::Peer,
     rule::{is_fresh, is_regionally_fresh},
 };
@@ -76,6 +77,13 @@ pub enum Action<Waiter> {
     FinishRound(Vec<Waiter>, Verdict),
 }
 
+/// The earliest start of the next round, which is `interval` after the last.
+#[derive(Clone, Copy, PartialEq)]
+pub struct NextRound {
+    pub time: Instant,
+    pub interval: Duration,
+}
+
 struct Batch<Waiter> {
     waiters: Vec<Waiter>,
     /// The number of requests that the waiters stand for.
@@ -123,7 +131,8 @@ pub struct Driver<Waiter> {
     /// The time that [`Instant`] has not counted. The lease's clock is ahead by this much.
     suspended_duration: Duration,
     /// While set, callers queue up for the next round.
-    next_round_time: Option<Instant>,
+    next_round: Option<NextRound>,
+    pacing: Pacing,
     next_sampling_time: Instant,
     next_retry_time: Instant,
 }
@@ -142,7 +151,8 @@ impl<Waiter> Driver<Waiter> {
             has_slow_peers: false,
             lease_start_time: None,
             suspended_duration: Duration::ZERO,
-            next_round_time: None,
+            next_round: None,
+            pacing: Pacing::new(now),
             next_sampling_time: now,
             next_retry_time: now,
         }
@@ -216,16 +226,21 @@ impl<Waiter> Driver<Waiter> {
     pub fn run(&mut self, local: LocalState, now: Instant) -> impl Iterator<Item = Action<Waiter>> {
         self.finish_rounds(local, now);
         self.handle_timers(local, now);
-        if self.next_round_time.is_none() && self.has_queued_waiters() {
+        if self.next_round.is_none() && self.has_queued_waiters() {
             for scope in [Scope::Responses, Scope::Log] {
                 let batch = mem::take(&mut self.queued[scope as usize]);
                 if !batch.waiters.is_empty() {
+                    self.pacing.record_requests(batch.request_count, now);
                     self.start_round(scope, batch, local, now);
                 }
             }
             // Rounds overlap when peers are far away. The interval grows to bound their number.
-            let interval = self.config.barrier_interval * (1 + self.rounds.len() as u32 / 32);
-            self.next_round_time = (!interval.is_zero()).then_some(now + interval);
+            let interval = self.pacing.scale_interval(self.config.barrier_interval)
+                * (1 + self.rounds.len() as u32 / 32);
+            self.next_round = (!interval.is_zero()).then_some(NextRound {
+                time: now + interval,
+                interval,
+            });
             // This origin may have become the only voter.
             self.finish_rounds(local, now);
         }
@@ -240,14 +255,17 @@ impl<Waiter> Driver<Waiter> {
             .sum()
     }
 
-    pub fn get_next_round_time(&self) -> Option<Instant> {
-        self.next_round_time
+    pub fn get_next_round(&self) -> Option<NextRound> {
+        self.next_round
     }
 
     /// Returns when [`Self::run`] is due, unless a reply, a waiter or a new state comes first.
     pub fn get_wake_time(&self) -> Option<Instant> {
         let deadline = (self.rounds.front()).map(|round| self.get_deadline(round));
-        let start_time = self.next_round_time.filter(|_| self.has_queued_waiters());
+        let start_time = self
+            .next_round
+            .filter(|_| self.has_queued_waiters())
+            .map(|round| round.time);
         let sampling_time = (!self.peers.is_empty()).then_some(self.next_sampling_time);
         let times = [deadline, self.get_hedge_time(), start_time, sampling_time];
         let series_times = self
@@ -402,7 +420,7 @@ impl<Waiter> Driver<Waiter> {
     }
 
     fn handle_timers(&mut self, local: LocalState, now: Instant) {
-        self.next_round_time.take_if(|time| *time <= now);
+        self.next_round.take_if(|round| round.time <= now);
         while self
             .rounds
             .front()
@@ -469,7 +487,7 @@ impl<Waiter> Driver<Waiter> {
         if request_count == 1
             && self.count_waiters(Scope::Responses) + self.count_waiters(Scope::Log) == 0
         {
-            self.next_round_time = None;
+            self.next_round = None;
         }
         let mut is_inconclusive = false;
         for round in &mut self.rounds {

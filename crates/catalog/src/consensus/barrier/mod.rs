@@ -5,6 +5,7 @@
 mod delay;
 mod driver;
 mod ownership;
+mod pacing;
 mod peer;
 mod reply_watcher;
 mod responder;
@@ -34,7 +35,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use self::{
-    driver::{Action, Driver, LocalState, Scope, Verdict},
+    driver::{Action, Driver, LocalState, NextRound, Scope, Verdict},
     ownership::Ownership,
     reply_watcher::ReplyWatcher,
     rule::is_fresh,
@@ -65,7 +66,7 @@ pub struct Barrier {
     /// The sockets' epoll instance, which is readable while a reply is unread.
     reply_descriptor: OwnedFd,
     /// Copies of the driver's values. The lock of `state` is held during system calls.
-    next_round_time: Mutex<Option<Instant>>,
+    next_round: Mutex<Option<NextRound>>,
     latency_microseconds: AtomicU64,
     answered_probe_count: AtomicU64,
     slow_peers: watch::Sender<PeerDelays>,
@@ -107,7 +108,7 @@ impl Barrier {
                 clocks: ClockSample::read_clocks(now),
                 is_closed: false,
             }),
-            next_round_time: Mutex::default(),
+            next_round: Mutex::default(),
             latency_microseconds: AtomicU64::new(0),
             answered_probe_count: AtomicU64::new(0),
             slow_peers: watch::Sender::default(),
@@ -149,15 +150,15 @@ impl Barrier {
         state.driver.clear();
         state.sockets.clear();
         state.ownership.release_handle();
-        *self.next_round_time.lock() = None;
+        *self.next_round.lock() = None;
     }
 
     pub fn set_timeout(&self, timeout: Duration) {
         self.state.lock().driver.set_timeout(timeout);
     }
 
-    pub fn get_next_round_time(&self) -> Option<Instant> {
-        *self.next_round_time.lock()
+    pub fn get_next_round(&self) -> Option<NextRound> {
+        *self.next_round.lock()
     }
 
     pub fn get_latency(&self) -> Duration {
@@ -222,7 +223,7 @@ impl Barrier {
             }
             let was_handle_owner = ownership.is_handle_owner();
             let is_batching =
-                (driver.get_next_round_time()).is_some_and(|time| Instant::now() < time);
+                (driver.get_next_round()).is_some_and(|round| Instant::now() < round.time);
             driver.add_waiter(scope, waiter, request_count);
             // A handle's barriers may overtake those of the other scope, which no handle starts.
             let waiter_count = match driver.count_waiters(Scope::Log) {
@@ -263,7 +264,7 @@ impl Barrier {
                 Action::FinishRound(waiters, verdict) => finished_rounds.push((waiters, verdict)),
             }
         }
-        *self.next_round_time.lock() = driver.get_next_round_time();
+        *self.next_round.lock() = driver.get_next_round();
         // An idle origin updates it with each reply, because no later run may follow for a second.
         if *next_estimation_time <= now || has_replies && finished_rounds.is_empty() {
             *next_estimation_time = now + ESTIMATION_INTERVAL;
@@ -341,7 +342,10 @@ impl Barrier {
                     waker.wake();
                 } else {
                     // Callers do not wake this thread while the driver is batching.
-                    wake_time = (wake_time.into_iter().chain(self.get_next_round_time())).min();
+                    wake_time = (wake_time
+                        .into_iter()
+                        .chain(self.get_next_round().map(|round| round.time)))
+                    .min();
                 }
             }
         })
