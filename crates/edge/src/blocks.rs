@@ -41,7 +41,7 @@ struct Follower {
     relay: Mutex<Relay>,
 }
 
-/// Polls every origin, so that none that is cut off can withhold a change.
+/// Polls each of `origins`, so that none that is cut off can withhold a change.
 pub(crate) async fn follow_blocks(
     relay: Relay,
     client: rpc::Client,

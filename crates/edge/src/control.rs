@@ -1,14 +1,16 @@
-//! Heartbeats to every origin, which return the fleet's membership and the origins' token keys.
+//! Heartbeats to this edge's contacts among the origins, which return the fleet's membership and the
+//! origins' token keys.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
+    task::Poll,
     time::{Duration, Instant},
 };
 
 use bytesize::ByteSize;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint, Placement, Role,
@@ -16,24 +18,31 @@ use splitkey_link::{
     digest::{TokenKey, TokenKeyId},
     fleet::{
         AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply,
-        Member, MembershipDelta, SendHeartbeat, VERSION_INTERVAL,
+        Member, MembershipDelta, SendHeartbeat, ShareHeartbeat, VERSION_INTERVAL,
     },
     revocation::follow_revocations,
     rpc,
 };
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::{config::EdgeConfig, token_keys::TokenKeys};
+use crate::{
+    config::EdgeConfig,
+    contacts::{Contacts, HeartbeatOutcome, choose_contacts, sort_by_affinity},
+    token_keys::TokenKeys,
+};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A new edge polls the membership at this interval for [`START_UP_TIME`], so that edges started
 /// together agree on segment owners before their first fill.
 const START_UP_INTERVAL: Duration = Duration::from_millis(150);
 const START_UP_TIME: Duration = Duration::from_secs(5);
+/// The origins that are no contacts are polled in turn, each for this long, so that the contacts cannot
+/// withhold a revocation or a replacement of the cluster even together.
+const VISIT_DURATION: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -43,6 +52,9 @@ pub struct ControlConfig {
     /// Bytes per second that this edge can send to clients. DNS avoids an edge above 90% of it.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub capacity: Option<ByteSize>,
+    /// In a fleet of up to this many edges, each reports to every origin. In a larger one it reports to
+    /// three, which forward that.
+    pub max_full_mesh_edges: usize,
 }
 
 impl Default for ControlConfig {
@@ -50,6 +62,7 @@ impl Default for ControlConfig {
         Self {
             discover_origins: true,
             capacity: None,
+            max_full_mesh_edges: 32,
         }
     }
 }
@@ -60,6 +73,9 @@ pub struct Control(Arc<ControlState>);
 struct ControlState {
     cluster: Arc<ClusterFollower>,
     origins: watch::Sender<Vec<Endpoint>>,
+    contacts: watch::Sender<Vec<Endpoint>>,
+    /// A token has an unknown key.
+    key_demand: Notify,
     members: watch::Sender<Arc<Vec<Member>>>,
     token_keys: TokenKeys,
     membership: Mutex<Membership>,
@@ -84,6 +100,8 @@ impl Control {
         );
         Self(Arc::new(ControlState {
             origins: watch::Sender::new(cluster.list_origins()),
+            contacts: watch::Sender::default(),
+            key_demand: Notify::new(),
             cluster,
             members: watch::Sender::default(),
             token_keys: TokenKeys::open(&config.data_directory),
@@ -101,6 +119,11 @@ impl Control {
         self.0.origins.subscribe()
     }
 
+    /// Returns the origins to poll and to report to. Each other origin is in contact with one of them.
+    pub fn subscribe_contacts(&self) -> watch::Receiver<Vec<Endpoint>> {
+        self.0.contacts.subscribe()
+    }
+
     /// Adds `origins`, or replaces their addresses. One that they omit stays until the cluster removes it.
     pub fn update_configured_origins(&self, origins: &[Endpoint]) {
         self.0.cluster.extend_configured_origins(origins);
@@ -113,7 +136,12 @@ impl Control {
 
     /// See [`TokenKeys::get_key`].
     pub(crate) async fn get_token_key(&self, id: TokenKeyId) -> Option<TokenKey> {
-        self.0.token_keys.get_key(id).await
+        let mut key = std::pin::pin!(self.0.token_keys.get_key(id));
+        if let Poll::Ready(key) = futures::poll!(&mut key) {
+            return key;
+        }
+        self.0.key_demand.notify_one();
+        key.await
     }
 
     /// Starts the heartbeats on the current tokio runtime, and returns their client for other polls.
@@ -134,9 +162,12 @@ impl Control {
             get_load: Box::new(get_load),
             start_time: Instant::now(),
             membership_source: tokio::sync::Mutex::new(()),
+            outcomes: watch::Sender::default(),
+            forwarder_names: Mutex::default(),
         });
-        let mut origins = self.subscribe_origins();
-        origins.mark_changed();
+        // The cluster's first polls must go only to the contacts.
+        let mut tasks = HashMap::new();
+        sender.update_tasks(&mut tasks, None);
         let (state, following_sender) = (self.0.clone(), sender.clone());
         splitkey_link::spawn_supervised(async move {
             tokio::join!(
@@ -144,7 +175,8 @@ impl Control {
                 state
                     .cluster
                     .watch_origins(|| following_sender.set_origins()),
-                (state.stop_signal).run_until_cancelled(state.token_keys.save_keys())
+                (state.stop_signal).run_until_cancelled(state.token_keys.save_keys()),
+                (state.stop_signal).run_until_cancelled(following_sender.fetch_demanded_keys())
             );
         });
         let (mut revocations, revoking_sender) =
@@ -154,21 +186,7 @@ impl Control {
                 revoking_sender.remove_revoked_nodes();
             }
         });
-        splitkey_link::spawn_supervised(async move {
-            let mut tasks = HashMap::new();
-            while origins.changed().await.is_ok() {
-                let mut current = origins.borrow_and_update().clone();
-                current.shuffle(&mut rand::rng());
-                tasks.retain(|origin, _| current.contains(origin));
-                for origin in current {
-                    tasks.entry(origin).or_insert_with_key(|origin| {
-                        AbortOnDropHandle::new(splitkey_link::spawn_supervised(
-                            sender.clone().follow_origin(origin.clone()),
-                        ))
-                    });
-                }
-            }
-        });
+        splitkey_link::spawn_supervised(sender.maintain_tasks(tasks));
         client
     }
 
@@ -187,9 +205,83 @@ struct HeartbeatSender {
     start_time: Instant,
     /// Held by the task whose origin supplies the membership, until a heartbeat to it fails.
     membership_source: tokio::sync::Mutex<()>,
+    /// By origin name.
+    outcomes: watch::Sender<HashMap<String, HeartbeatOutcome>>,
+    forwarder_names: Mutex<BTreeSet<String>>,
 }
 
+/// One for each contact, and one for the origin that is being visited.
+type OriginTasks = HashMap<Endpoint, AbortOnDropHandle<()>>;
+
 impl HeartbeatSender {
+    async fn maintain_tasks(self: Arc<Self>, mut tasks: OriginTasks) {
+        let (mut origins, mut members) = (
+            self.state.origins.subscribe(),
+            self.state.members.subscribe(),
+        );
+        let mut outcomes = self.outcomes.subscribe();
+        // Edges that start together must not visit together.
+        let first_time =
+            tokio::time::Instant::now() + VISIT_DURATION.mul_f64(1.0 + rand::random::<f64>());
+        let mut visits = tokio::time::interval_at(first_time, VISIT_DURATION);
+        let mut visit_index = None;
+        loop {
+            self.update_tasks(&mut tasks, visit_index);
+            tokio::select! {
+                _ = origins.changed() => {}
+                _ = members.changed() => {}
+                _ = outcomes.changed() => {}
+                _ = visits.tick() => visit_index = Some(visit_index.map_or(0, |index| index + 1)),
+            }
+        }
+    }
+
+    fn update_tasks(self: &Arc<Self>, tasks: &mut OriginTasks, visit_index: Option<usize>) {
+        let mut origins = self.state.origins.borrow().clone();
+        sort_by_affinity(&mut origins, &self.client.credentials().identity().name);
+        let edge_count = self.state.members.borrow().len();
+        let is_fleet_small = (1..=self.config.max_full_mesh_edges).contains(&edge_count);
+        let Contacts {
+            origins: mut polled,
+            forwarder_names,
+        } = choose_contacts(&origins, &self.outcomes.borrow(), is_fleet_small);
+        *self.forwarder_names.lock() = forwarder_names;
+        crate::metrics::CONTACTS.set(polled.len() as i64);
+        (self.state.contacts)
+            .send_if_modified(|contacts| std::mem::replace(contacts, polled.clone()) != polled);
+        origins.retain(|origin| !polled.contains(origin));
+        let visit_index = visit_index.and_then(|index| index.checked_rem(origins.len()));
+        polled.extend(visit_index.map(|index| origins.swap_remove(index)));
+        (self.state.cluster)
+            .set_skipped_origins(origins.into_iter().map(|origin| origin.name).collect());
+        tasks.retain(|origin, _| polled.contains(origin));
+        self.outcomes.send_if_modified(|outcomes| {
+            outcomes.retain(|name, _| polled.iter().any(|origin| origin.name == *name));
+            false
+        });
+        for origin in polled {
+            tasks.entry(origin).or_insert_with_key(|origin| {
+                let task = self.clone().follow_origin(origin.clone());
+                AbortOnDropHandle::new(splitkey_link::spawn_supervised(task))
+            });
+        }
+    }
+
+    /// An origin that is no contact may have restarted since its last visit.
+    async fn fetch_demanded_keys(&self) {
+        loop {
+            self.state.key_demand.notified().await;
+            let mut origins = self.state.origins.borrow().clone();
+            origins.retain(|origin| !self.state.contacts.borrow().contains(origin));
+            let heartbeats =
+                (origins.iter()).map(|origin| self.send_heartbeat(origin, false, false));
+            // Clients choose the tokens, so this has the rate of heartbeats at most.
+            let next_round = sleep(HEARTBEAT_INTERVAL);
+            let _ = timeout(HEARTBEAT_INTERVAL, join_all(heartbeats)).await;
+            next_round.await;
+        }
+    }
+
     async fn follow_origin(self: Arc<Self>, origin: Endpoint) {
         tokio::join!(
             (self.state.stop_signal)
@@ -203,11 +295,27 @@ impl HeartbeatSender {
         let mut is_failing = false;
         // The origin process, by its token key, that was last told the version, and when.
         let mut announcement: Option<(TokenKeyId, Instant)> = None;
+        // The last origin process that has lacked the route of shared heartbeats.
+        let (mut outdated_key_id, mut last_key_id) = (None, None);
         loop {
             if source_guard.is_none() && !is_failing {
                 source_guard = self.membership_source.try_lock().ok();
             }
-            let result = self.send_heartbeat(&origin, source_guard.is_some()).await;
+            let is_outdated = outdated_key_id.is_some() && outdated_key_id == last_key_id;
+            let is_shared = !is_outdated && self.forwarder_names.lock().contains(&origin.name);
+            let result = (self.send_heartbeat(&origin, source_guard.is_some(), is_shared)).await;
+            let (result, outcome) = match result {
+                Ok((key_id, _)) if is_outdated => (Ok(key_id), HeartbeatOutcome::CannotForward),
+                Ok((key_id, outcome)) => (Ok(key_id), outcome),
+                Err(error) => (Err(error), HeartbeatOutcome::Failed),
+            };
+            last_key_id = result.as_ref().ok().copied();
+            if outcome == HeartbeatOutcome::CannotForward && !is_outdated {
+                outdated_key_id = last_key_id;
+            }
+            self.outcomes.send_if_modified(|outcomes| {
+                outcomes.insert(origin.name.clone(), outcome.clone()) != Some(outcome)
+            });
             match &result {
                 Ok(_) if is_failing => tracing::info!(%origin, "heartbeats resumed"),
                 Err(error) if !is_failing => tracing::warn!(%origin, "heartbeat failed: {error:#}"),
@@ -244,20 +352,44 @@ impl HeartbeatSender {
         &self,
         origin: &Endpoint,
         is_source: bool,
-    ) -> anyhow::Result<TokenKeyId> {
+        is_shared: bool,
+    ) -> anyhow::Result<(TokenKeyId, HeartbeatOutcome)> {
         let heartbeat = Heartbeat {
             placement: self.placement.clone(),
             capacity_bytes_per_second: self.config.capacity.map(|capacity| capacity.as_u64()),
             load: (self.get_load)(),
             cursor: is_source.then(|| self.state.membership.lock().cursor),
         };
-        let call = self.client.invoke(SendHeartbeat, origin, &heartbeat);
-        let HeartbeatReply { token_key, delta } = timeout(HEARTBEAT_TIMEOUT, call).await??;
+        let call = async {
+            let mut outcome = HeartbeatOutcome::Received;
+            if is_shared {
+                match self.client.invoke(ShareHeartbeat, origin, &heartbeat).await {
+                    Err(error) if error.is_unknown_route() => {
+                        outcome = HeartbeatOutcome::CannotForward
+                    }
+                    result => {
+                        let shared = result?;
+                        return Ok((
+                            shared.reply,
+                            HeartbeatOutcome::Forwarded(shared.unreached_names),
+                        ));
+                    }
+                }
+            }
+            anyhow::Ok((
+                self.client
+                    .invoke(SendHeartbeat, origin, &heartbeat)
+                    .await?,
+                outcome,
+            ))
+        };
+        let (HeartbeatReply { token_key, delta }, outcome) =
+            timeout(HEARTBEAT_TIMEOUT, call).await??;
         self.state.token_keys.insert_key(token_key);
         if let Some(delta) = delta {
             self.apply_delta(delta);
         }
-        Ok(token_key.id())
+        Ok((token_key.id(), outcome))
     }
 
     fn apply_delta(&self, delta: MembershipDelta) {

@@ -96,7 +96,7 @@ impl EdgeNode {
                 https_address.port(),
                 plain_http::follow_servers(
                     splitkey_link::rpc::Client::new(credentials.clone()),
-                    control.subscribe_origins(),
+                    control.subscribe_contacts(),
                 ),
             ));
         }
@@ -148,22 +148,25 @@ impl EdgeNode {
                     ..relay.get_load()
                 }
             });
-        let origins = node.control.subscribe_origins();
         splitkey_link::spawn_supervised(crate::disk_space::announce_faults(
             node.cache.clone(),
             client.clone(),
-            origins.clone(),
+            node.control.subscribe_origins(),
         ));
-        crate::disk_space::start_announcements(config, client.clone(), origins)?;
+        crate::disk_space::start_announcements(
+            config,
+            client.clone(),
+            node.control.subscribe_contacts(),
+        )?;
         splitkey_link::spawn_supervised(crate::blocks::follow_blocks(
             node.relay.clone(),
             client.clone(),
-            node.control.subscribe_origins(),
+            node.control.subscribe_contacts(),
         ));
         splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
             node.cache.clone(),
             client,
-            node.control.subscribe_origins(),
+            node.control.subscribe_contacts(),
         ));
         Ok(node)
     }

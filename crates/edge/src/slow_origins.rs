@@ -10,7 +10,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::contacts::{CONTACT_COUNT, sort_by_affinity};
+use crate::contacts::{FORWARDER_COUNT, sort_by_affinity};
 
 /// Returns when the sender of `slow_origins` is dropped.
 pub(crate) async fn report_slow_origins(
@@ -23,7 +23,7 @@ pub(crate) async fn report_slow_origins(
         let (report, mut origins) = (slow_origins.borrow().clone(), origins.borrow().clone());
         origins.retain(|origin| !report.contains_key(&origin.name));
         sort_by_affinity(&mut origins, &edge_name);
-        let calls = (origins.iter().take(CONTACT_COUNT)).map(|origin| {
+        let calls = (origins.iter().take(FORWARDER_COUNT)).map(|origin| {
             timeout(
                 REPORT_INTERVAL,
                 client.invoke(ReportSlowOrigins, origin, &report),

@@ -1,6 +1,6 @@
 //! Heartbeats from edges to origins, and the fleet membership that origins return.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,25 @@ impl Rpc for SendHeartbeat {
     };
     type Request = Heartbeat;
     type Reply = HeartbeatReply;
+}
+
+/// Like [`SendHeartbeat`], but the origin forwards the heartbeat to the other origins.
+pub struct ShareHeartbeat;
+
+impl Rpc for ShareHeartbeat {
+    const ROUTE: Route = Route {
+        path: "/edge/shared-heartbeat",
+        ..SendHeartbeat::ROUTE
+    };
+    type Request = Heartbeat;
+    type Reply = SharedHeartbeatReply;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SharedHeartbeatReply {
+    pub reply: HeartbeatReply,
+    /// The origins that did not take the last forwarded heartbeats.
+    pub unreached_names: BTreeSet<String>,
 }
 
 /// An edge states its release to each new origin process, and then every [`VERSION_INTERVAL`].

@@ -151,7 +151,11 @@ impl OriginNode {
         let admission = Admission::new(&config.admission);
         replicator.set_uplink(admission.create_peer_uplink());
         let token_signer = Arc::new(TokenSigner::generate());
-        let fleet = Fleet::start(catalog.clone(), token_signer.clone());
+        let fleet = Fleet::start(
+            catalog.clone(),
+            token_signer.clone(),
+            rpc::Client::new(credentials.clone()),
+        );
         let (sha256_cache, hashing) = relay::Sha256Cache::new(store.clone());
         splitkey_link::spawn_supervised(hashing);
         let evidence = Evidence::default();

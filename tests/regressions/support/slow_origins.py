@@ -1,11 +1,18 @@
 """Faults that make one origin slow. Each is a context manager that takes the cluster and the origin."""
 
 import contextlib
+import functools
 import json
 import os
 import signal
 import subprocess
 import threading
+from pathlib import Path
+
+from regressions.support.case import require_condition
+from regressions.support.cluster import MIB
+from regressions.support.disks import create_loop_disk
+from regressions.support.waiting import wait_until
 
 
 @contextlib.contextmanager
@@ -53,6 +60,44 @@ def drop_replies(_cluster, origin):
     return filter_packets(f"tcp sport {get_link_port(origin)} drop;")
 
 
-def list_slow_members(cluster):
+def install_slow_disk(cluster, origin, size=512 * MIB):
+    """Moves the origin's blobs to a block device that `delay_reads` can slow down."""
+    cluster.kill_node(origin)
+    disk = create_loop_disk(Path(origin["data_directory"]) / "blobs", size)
+    disk.unmount_disk()
+    origin["slow_disk"] = directory = cluster.directory / f"{origin['name']}-disk"
+    directory.mkdir()
+    disk.image.rename(directory / "image")
+    disk.image, program = directory / "slow-image", directory / "slow_image"
+    disk.image.touch()
+    source = Path(__file__).with_name("slow_image.c")
+    subprocess.run(["cc", "-D_FILE_OFFSET_BITS=64", source, "-lfuse3", "-o", program], check=True)
+    cluster.children.append(subprocess.Popen([program, "-f", disk.image], cwd=directory))
+    require_condition(wait_until(lambda: disk.image.stat().st_size == size, 30), "the FUSE file did not mount")
+    disk.mount_disk()
+    cluster.start_node(origin)
+    cluster.wait_until_ready(origin)
+
+
+@contextlib.contextmanager
+def delay_reads(_cluster, origin, milliseconds):
+    path = origin["slow_disk"] / "delay"
+    path.write_text(str(milliseconds))
+    try:
+        yield
+    finally:
+        path.unlink()
+
+
+FAULTS = {
+    "starvation": functools.partial(starve_origin, period=0.1),
+    "packet-loss": lose_packets,
+    "one-way-partition": drop_replies,
+    "slow-disk": functools.partial(delay_reads, milliseconds=200),
+    "hanging-disk": functools.partial(delay_reads, milliseconds=10**9),
+}
+
+
+def list_slow_members(cluster, kind="slow_member"):
     problems = json.loads(cluster.run_command("status", "--json").stdout)["problems"]
-    return [problem["subject"] for problem in problems if problem["kind"] == "slow_member"]
+    return [problem["subject"] for problem in problems if problem["kind"] == kind]

@@ -73,6 +73,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
     let cluster = Cluster::start(1, 2)?;
     let origin_routes = [
         SendHeartbeat::ROUTE,
+        splitkey_link::fleet::ShareHeartbeat::ROUTE,
         AnnounceVersion::ROUTE,
         RenewLeases::ROUTE,
         RenewCertificate::ROUTE,

@@ -33,6 +33,13 @@ pub(crate) static ORIGIN_LATENCIES: LazyLock<GaugeVec> = LazyLock::new(|| {
     register(GaugeVec::new(options, &["origin"]))
 });
 
+pub(crate) static CONTACTS: LazyLock<IntGauge> = LazyLock::new(|| {
+    register(IntGauge::new(
+        "splitkey_edge_contacts",
+        "Origins that this edge reports to and polls",
+    ))
+});
+
 pub(crate) static SLOW_VERDICTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let options = Opts::new(
         "splitkey_edge_slow_origin_verdicts_total",

@@ -5,7 +5,11 @@ pub mod messages;
 mod record_file;
 mod state;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -73,11 +77,19 @@ impl ClusterFollower {
         (self.state).send_modify(|state| state.extend_configured_origins(origins));
     }
 
+    /// Stops polling these origins while they are followed. The caller must vary them, so that a
+    /// cluster that replaces the site is found on any origin.
+    pub fn set_skipped_origins(&self, names: BTreeSet<String>) {
+        (self.state).send_if_modified(|state| {
+            std::mem::replace(&mut state.skipped_names, names) != state.skipped_names
+        });
+    }
+
     /// Polls the origins and saves the record. Never returns.
     pub async fn run(self: Arc<Self>, client: Client) {
         let mut polls = HashMap::new();
         let update_polls = || {
-            let origins = self.state.borrow().list_polled_origins();
+            let origins = self.state.borrow().list_due_origins();
             polls.retain(|origin, _| origins.contains(origin));
             for origin in origins {
                 polls.entry(origin).or_insert_with_key(|origin| {

@@ -43,6 +43,8 @@ pub struct FollowerState {
     refused_names: BTreeSet<String>,
     /// The origins whose last report preceded the current epoch.
     unconfirmed_names: BTreeSet<String>,
+    /// The origins that need no poll while they are followed.
+    pub skipped_names: BTreeSet<String>,
 }
 
 /// Returns `preferred`, followed by those of `others` that have another name.
@@ -60,6 +62,7 @@ impl FollowerState {
             discovers_origins,
             refused_names: BTreeSet::new(),
             unconfirmed_names: BTreeSet::new(),
+            skipped_names: BTreeSet::new(),
         }
     }
 
@@ -89,6 +92,15 @@ impl FollowerState {
             self.record.may_be_member(name)
                 && !self.refused_names.contains(name)
                 && !self.unconfirmed_names.contains(name)
+        });
+        origins
+    }
+
+    /// Returns those of [`Self::list_polled_origins`] that need a poll now.
+    pub fn list_due_origins(&self) -> Vec<Endpoint> {
+        let (mut origins, followed) = (self.list_polled_origins(), self.list_followed_origins());
+        origins.retain(|origin| {
+            !(self.skipped_names.contains(&origin.name) && followed.contains(origin))
         });
         origins
     }
@@ -227,6 +239,16 @@ mod tests {
         assert_eq!(poll_origin(&mut state, "c", "bc", replacement), "c");
         assert_eq!(poll_origin(&mut state, "b", "ab", site), "c");
         assert_eq!(poll_origin(&mut state, "b", "bc", replacement), "bc");
+    }
+
+    #[test]
+    fn skipped_origin_is_polled_again_after_a_replacement() {
+        let mut state = create_state("abc");
+        state.skipped_names = ["b".into(), "c".into()].into();
+        poll_origin(&mut state, "a", "ab", create_checkpoint(1, 0, 0));
+        assert_eq!(state.list_due_origins(), create_endpoints("ac"));
+        poll_origin(&mut state, "c", "bc", create_checkpoint(1, 5, 5));
+        assert_eq!(state.list_due_origins(), create_endpoints("abc"));
     }
 
     #[test]

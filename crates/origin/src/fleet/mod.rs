@@ -2,6 +2,7 @@
 //! the roster is in the catalog.
 
 mod conditions;
+mod forwarding;
 mod registry;
 mod roster;
 mod slow_edges;
@@ -24,6 +25,7 @@ use splitkey_link::{
     digest::TokenSigner,
     fleet::{
         Cursor, EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat,
+        ShareHeartbeat, SharedHeartbeatReply,
     },
     revocation::{PollRevocations, RevocationList},
     rpc::{self, Rejection, Routes},
@@ -31,7 +33,10 @@ use splitkey_link::{
 };
 use tokio::sync::watch;
 
-use self::registry::Registry;
+use self::{
+    forwarding::{ForwardHeartbeats, Forwarder},
+    registry::Registry,
+};
 use crate::{
     admission::Admission,
     cluster_guard::check_peer_cluster,
@@ -46,6 +51,7 @@ const MAX_UNCHARGED_REPLY_LENGTH: usize = 256;
 #[derive(Clone)]
 pub struct Fleet {
     registry: Arc<Mutex<Registry>>,
+    forwarder: Arc<Forwarder>,
     token_signer: Arc<TokenSigner>,
     catalog: Catalog,
     state: watch::Receiver<Arc<CatalogState>>,
@@ -53,10 +59,11 @@ pub struct Fleet {
 
 impl Fleet {
     /// Must be called on a tokio runtime.
-    pub fn start(catalog: Catalog, token_signer: Arc<TokenSigner>) -> Self {
+    pub fn start(catalog: Catalog, token_signer: Arc<TokenSigner>, client: rpc::Client) -> Self {
         let registry = Arc::new(Mutex::new(Registry::new(rand::random_range(1..u64::MAX))));
         let fleet = Self {
             registry: registry.clone(),
+            forwarder: Arc::default(),
             token_signer,
             catalog: catalog.clone(),
             state: catalog.subscribe(),
@@ -78,6 +85,12 @@ impl Fleet {
                 );
             }
         });
+        splitkey_link::spawn_supervised(
+            fleet
+                .forwarder
+                .clone()
+                .forward_periodically(client, catalog),
+        );
         splitkey_link::spawn_supervised(roster::record_connections(fleet.clone()));
         fleet
     }
@@ -86,7 +99,8 @@ impl Fleet {
     pub fn create_routes(&self, admission: Admission) -> Routes {
         let (heartbeat_fleet, placement_fleet, fleet) = (self.clone(), self.clone(), self.clone());
         let (state, poll_admission) = (self.state.clone(), admission.clone());
-        let catalog = self.catalog.clone();
+        let (sharing_fleet, sharing_admission) = (self.clone(), admission.clone());
+        let (catalog, registry) = (self.catalog.clone(), self.registry.clone());
         roster::create_routes(self.catalog.clone())
             .merge(conditions::create_routes(self.registry.clone()))
             .merge(slow_origins::create_routes())
@@ -122,7 +136,27 @@ impl Fleet {
                 Ok(state.get_assigned_placement(&edge).cloned())
             })
             .add_rpc(SendHeartbeat, async move |edge, heartbeat| {
-                handle_heartbeat(&heartbeat_fleet, &admission, &edge, heartbeat).await
+                let heartbeat = heartbeat_fleet.apply_site_state(&edge, heartbeat).await?;
+                let reply = heartbeat_fleet.handle_heartbeat(&edge, heartbeat).await?;
+                admit_reply(&admission, &edge, rpc::estimate_wire_length(&reply)).await;
+                Ok(reply)
+            })
+            .add_rpc(ShareHeartbeat, async move |edge, heartbeat| {
+                let heartbeat = sharing_fleet.apply_site_state(&edge, heartbeat).await?;
+                let reply = SharedHeartbeatReply {
+                    reply: sharing_fleet
+                        .handle_heartbeat(&edge, heartbeat.clone())
+                        .await?,
+                    unreached_names: sharing_fleet.forwarder.add_heartbeat(&edge.name, heartbeat),
+                };
+                admit_reply(&sharing_admission, &edge, rpc::estimate_wire_length(&reply)).await;
+                Ok(reply)
+            })
+            .add_rpc(ForwardHeartbeats, async move |_, heartbeats| {
+                registry
+                    .lock()
+                    .add_forwarded_heartbeats(heartbeats, Instant::now());
+                Ok(())
             })
             .add_rpc(GetFleetStatus, async move |_, ()| Ok(fleet.get_status()))
     }
@@ -163,34 +197,37 @@ impl Fleet {
     fn get_status(&self) -> FleetStatus {
         self.registry.lock().get_status(Instant::now())
     }
-}
 
-async fn handle_heartbeat(
-    fleet: &Fleet,
-    admission: &Admission,
-    edge: &PeerIdentity,
-    mut heartbeat: Heartbeat,
-) -> Result<HeartbeatReply, Rejection> {
-    heartbeat.placement = fleet.bind_placement(edge, heartbeat.placement).await?;
-    // The site's drain counts like the edge's own, so DNS servers and peers avoid the edge, whatever it says.
-    heartbeat.load.is_draining |=
-        (fleet.state.borrow().find_edge_record(&edge.name)).is_some_and(|edge| edge.is_drained);
-    // An edge serves its peers after its first snapshot, which must have every revocation.
-    if heartbeat.cursor == Some(Cursor::default()) {
-        (fleet.catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+    /// Replaces the claims in `heartbeat` that the site overrides.
+    async fn apply_site_state(
+        &self,
+        edge: &PeerIdentity,
+        mut heartbeat: Heartbeat,
+    ) -> Result<Heartbeat, Rejection> {
+        heartbeat.placement = self.bind_placement(edge, heartbeat.placement).await?;
+        // The site's drain counts like the edge's own, so DNS servers and peers avoid the edge, whatever it says.
+        heartbeat.load.is_draining |=
+            (self.state.borrow().find_edge_record(&edge.name)).is_some_and(|edge| edge.is_drained);
+        Ok(heartbeat)
     }
-    let result = {
-        let mut registry = fleet.registry.lock();
-        registry.revoke_edges(fleet.state.borrow().get_revoked_edges());
-        registry.handle_heartbeat(&edge.name, heartbeat, Instant::now())
-    };
-    let delta = result.map_err(reject_as_invalid)?;
-    let reply = HeartbeatReply {
-        token_key: fleet.token_signer.get_public_key(),
-        delta,
-    };
-    admit_reply(admission, edge, rpc::estimate_wire_length(&reply)).await;
-    Ok(reply)
+
+    async fn handle_heartbeat(
+        &self,
+        edge: &PeerIdentity,
+        heartbeat: Heartbeat,
+    ) -> Result<HeartbeatReply, Rejection> {
+        // An edge serves its peers after its first snapshot, which must have every revocation.
+        if heartbeat.cursor == Some(Cursor::default()) {
+            (self.catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+        }
+        let mut registry = self.registry.lock();
+        registry.revoke_edges(self.state.borrow().get_revoked_edges());
+        let result = registry.handle_heartbeat(&edge.name, heartbeat, Instant::now());
+        Ok(HeartbeatReply {
+            token_key: self.token_signer.get_public_key(),
+            delta: result.map_err(reject_as_invalid)?,
+        })
+    }
 }
 
 pub(crate) async fn admit_reply(admission: &Admission, edge: &PeerIdentity, length: usize) {

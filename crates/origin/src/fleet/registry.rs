@@ -14,7 +14,7 @@ use splitkey_link::{
     },
 };
 
-use super::slow_edges::SlowEdges;
+use super::{forwarding::ForwardedHeartbeat, slow_edges::SlowEdges};
 
 /// An edge without a heartbeat for this long leaves the membership.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -140,6 +140,29 @@ impl Registry {
             edge.next_delta_time = now + TIME_PER_SENT_CHANGE * delta.changes.len() as u32;
         }
         Ok(delta)
+    }
+
+    /// Takes those that are clearly newer than what is known. Their ages lack the time in transit, so a
+    /// copy could otherwise replace a later heartbeat.
+    pub(super) fn add_forwarded_heartbeats(
+        &mut self,
+        heartbeats: Vec<ForwardedHeartbeat>,
+        now: Instant,
+    ) {
+        for ForwardedHeartbeat {
+            edge_name,
+            heartbeat,
+            age,
+        } in heartbeats
+        {
+            if let Some(time) = now.checked_sub(age).filter(|_| age < MEMBER_TIMEOUT)
+                && (self.edges.get(&edge_name))
+                    .is_none_or(|edge| time >= edge.heartbeat_time + HEARTBEAT_INTERVAL / 2)
+            {
+                // The edge may have been revoked meanwhile.
+                let _ = self.handle_heartbeat(&edge_name, heartbeat, time);
+            }
+        }
     }
 
     fn create_delta(&self, cursor: Cursor) -> MembershipDelta {
@@ -322,6 +345,34 @@ mod tests {
                 .handle_heartbeat("a", create_heartbeat(None), start + MEMBER_TIMEOUT)
                 .is_err()
         );
+    }
+
+    #[test]
+    fn forwarded_heartbeat_counts_unless_it_is_stale_or_its_edge_is_revoked() {
+        let (mut registry, start) = (Registry::new(1), Instant::now());
+        registry.revoke_edges(&["revoked".into()].into());
+        for (second, age_milliseconds, sent_bytes, expected_bytes) in [
+            (0, 300, 1, 1),
+            (0, 0, 2, 1),
+            (1, 300, 3, 3),
+            (20, 6000, 4, 3),
+        ] {
+            let heartbeats = ["a", "revoked"].map(|name| {
+                let mut heartbeat = create_heartbeat(None);
+                heartbeat.load.sent_bytes = sent_bytes;
+                let (edge_name, age) = (name.into(), Duration::from_millis(age_milliseconds));
+                ForwardedHeartbeat {
+                    edge_name,
+                    heartbeat,
+                    age,
+                }
+            });
+            let now = start + Duration::from_secs(second);
+            registry.add_forwarded_heartbeats(heartbeats.into(), now);
+            let edges = registry.get_status(now).edges.into_iter();
+            let edges = Vec::from_iter(edges.map(|edge| (edge.name, edge.load.sent_bytes)));
+            assert_eq!(edges, [("a".into(), expected_bytes)]);
+        }
     }
 
     #[test]
