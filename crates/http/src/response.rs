@@ -16,6 +16,9 @@ use super::{
 /// uses its old copy when the revalidation fails.
 const REVALIDATE_CACHE_CONTROL: &str = "no-cache, max-age=0, must-revalidate";
 
+/// The head of a file with validators and a `Digest` field fits without a reallocation.
+const FILE_HEAD_CAPACITY: usize = 512;
+
 pub enum Body {
     /// A 204 or 304 response, which has no `Content-Length` either.
     None,
@@ -72,7 +75,7 @@ pub struct Response {
 
 impl Response {
     pub(super) fn new(status: StatusCode, body: Body) -> Self {
-        let mut head = Vec::with_capacity(384);
+        let mut head = Vec::with_capacity(FILE_HEAD_CAPACITY);
         let reason = status.canonical_reason().unwrap_or_default();
         for text in ["HTTP/1.1 ", status.as_str(), " ", reason, "\r\n"] {
             head.extend_from_slice(text.as_bytes());

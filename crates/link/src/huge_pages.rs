@@ -1,4 +1,4 @@
-//! Maps the executable's code with huge pages.
+//! Maps the executable's code and constants with huge pages.
 //!
 //! A lightly loaded node runs through hundreds of code pages after each sleep, and misses the TLB
 //! for each. Huge pages save about a tenth of its CPU time (journal/request-path.md).
@@ -19,15 +19,22 @@ fn find_mapping(maps: &str, address: usize) -> Option<Range<usize>> {
     (maps.lines().filter_map(parse_range)).find(|range| range.contains(&address))
 }
 
-/// Reads the whole code into the page cache, which all processes of this executable share. Fails,
+/// Reads both segments into the page cache, which all processes of this executable share. Fails,
 /// without harm, where the kernel or the file system has no huge pages for files.
-#[allow(unsafe_code)]
 pub fn map_code_with_huge_pages() -> io::Result<()> {
-    let maps = fs::read_to_string("/proc/self/maps")?;
-    let code = find_mapping(&maps, find_mapping as *const () as usize)
-        .ok_or_else(|| io::Error::other("/proc/self/maps does not list the code"))?;
-    let start = code.start.next_multiple_of(HUGE_PAGE_SIZE);
-    let length = code.end.saturating_sub(start) / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE;
+    const MAPS_PATH: &str = "/proc/self/maps";
+    let maps = fs::read_to_string(MAPS_PATH)?;
+    // Each handshake reads the elliptic curves' tables, which are beside the string constants.
+    for address in [find_mapping as *const u8, MAPS_PATH.as_ptr()] {
+        find_mapping(&maps, address.addr()).map_or(Ok(()), collapse_pages)?;
+    }
+    Ok(())
+}
+
+#[allow(unsafe_code)]
+fn collapse_pages(mapping: Range<usize>) -> io::Result<()> {
+    let start = mapping.start.next_multiple_of(HUGE_PAGE_SIZE);
+    let length = mapping.end.saturating_sub(start) / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE;
     // SAFETY: the range is mapped, and this advice changes neither its content nor its protection.
     match unsafe { libc::madvise(start as *mut libc::c_void, length, MADV_COLLAPSE) } {
         0 => Ok(()),
