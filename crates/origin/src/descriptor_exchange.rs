@@ -10,7 +10,7 @@ use splitkey_catalog::{Catalog, ClusterView};
 use splitkey_link::{
     Credentials, Endpoint, Role,
     rpc::{Client, Limits, Route, Routes, Rpc},
-    spawn_supervised,
+    spawn_supervised, wait_for_tick,
 };
 use splitkey_tagging::{DescriptorSender, DescriptorTable, Update, UpdateReply};
 use tokio::{
@@ -112,7 +112,7 @@ impl DescriptorExchange {
             self.update_gauge();
             tokio::select! {
                 Ok(()) = views.changed() => {}
-                () = sleep(MAINTENANCE_INTERVAL) => {}
+                () = wait_for_tick(MAINTENANCE_INTERVAL) => {}
             }
         }
     }
