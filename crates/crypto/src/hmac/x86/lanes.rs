@@ -5,11 +5,23 @@
 //! one lane and continues at the end of the previous one. What would leave too many lanes vacant goes
 //! to the next narrower kernel.
 
-use std::{arch::x86_64::__m512i, array, cmp::Reverse, slice};
+use std::{
+    arch::x86_64::{__m256i, __m512i},
+    array,
+    cmp::Reverse,
+    hint::black_box,
+    marker::PhantomData,
+    slice,
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
 use arrayvec::ArrayVec;
 
-use super::{Block, HashFunction, KernelKey, State, kernel::compress_shared, sha_ni};
+use super::{
+    BLOCK_LENGTH, Block, HashFunction, KernelKey, State, kernel::compress_shared, sha_ni,
+    vector::VectorLanes,
+};
 use crate::backend::Level;
 
 /// More than a worker's batch has, unless its records are short.
@@ -24,26 +36,46 @@ trait Lanes<const COUNT: usize>: Default {
     unsafe fn compress_blocks<H: HashFunction>(&mut self, inputs: &[&[Block]; COUNT]);
 }
 
-/// Indexed by word and then by lane, as in the registers.
-#[derive(Default)]
-#[repr(align(64))]
-struct Avx512Lanes([[u32; 16]; 8]);
+/// The lanes of vector type `V`.
+#[repr(C, align(64))]
+struct WideLanes<V, const COUNT: usize> {
+    /// Indexed by word and then by lane, as in the registers.
+    words: [[u32; COUNT]; 8],
+    register: PhantomData<V>,
+}
 
-impl Lanes<16> for Avx512Lanes {
+type Avx512Lanes = WideLanes<__m512i, 16>;
+type Avx2Lanes = WideLanes<__m256i, 8>;
+
+impl<V, const COUNT: usize> Default for WideLanes<V, COUNT> {
+    fn default() -> Self {
+        Self {
+            words: [[0; COUNT]; 8],
+            register: PhantomData,
+        }
+    }
+}
+
+impl<V: VectorLanes<COUNT>, const COUNT: usize> Lanes<COUNT> for WideLanes<V, COUNT> {
     #[inline]
     fn set_state(&mut self, lane: usize, state: &State) {
-        (self.0.iter_mut().zip(state)).for_each(|(words, word)| words[lane] = *word);
+        (self.words.iter_mut().zip(state)).for_each(|(words, word)| words[lane] = *word);
     }
 
     #[inline]
     fn get_state(&self, lane: usize) -> State {
-        array::from_fn(|index| self.0[index][lane])
+        array::from_fn(|index| self.words[index][lane])
     }
 
-    unsafe fn compress_blocks<H: HashFunction>(&mut self, inputs: &[&[Block]; 16]) {
-        // SAFETY: both types are plain data with the same size and alignment.
-        let state = unsafe { &mut *(&raw mut *self).cast::<[[__m512i; 8]; 1]>() };
-        compress_shared::<H, __m512i, 16>(state, inputs);
+    unsafe fn compress_blocks<H: HashFunction>(&mut self, inputs: &[&[Block]; COUNT]) {
+        const {
+            assert!(
+                size_of::<Self>() == size_of::<[V; 8]>() && align_of::<Self>() >= align_of::<V>()
+            )
+        };
+        // SAFETY: both types are plain data, and the assertion covers their layout.
+        let state = unsafe { &mut *(&raw mut *self).cast::<[[V; 8]; 1]>() };
+        compress_shared::<H, V, COUNT>(state, inputs);
     }
 }
 
@@ -67,6 +99,64 @@ impl<const COUNT: usize> Lanes<COUNT> for ShaNiLanes<COUNT> {
     unsafe fn compress_blocks<H: HashFunction>(&mut self, inputs: &[&[Block]; COUNT]) {
         sha_ni::compress_states::<H, COUNT>(&mut self.0, *inputs);
     }
+}
+
+/// A kernel that is faster than SHA-NI if at least `min_count` of its lanes are occupied.
+#[derive(Clone, Copy)]
+enum WideKernel {
+    Avx512 { min_count: usize },
+    Avx2 { min_count: usize },
+    None,
+}
+
+/// Times the kernels at the first call, for about 0.2 ms. No CPU feature tells their relative speed:
+/// AVX2 hashes SHA-1 1.6 times as fast as SHA-NI on Intel, and no faster on Zen 3.
+#[inline]
+fn choose_wide_kernel<H: HashFunction>(key: &KernelKey) -> WideKernel {
+    /// By level and hash function.
+    static KERNELS: [[OnceLock<WideKernel>; 2]; 4] = [const { [const { OnceLock::new() }; 2] }; 4];
+    // SAFETY: `key` proves that the CPU has the features of its level.
+    *KERNELS[key.level as usize][H::ALGORITHM as usize].get_or_init(|| unsafe {
+        let kernel = match key.level {
+            Level::Avx512 => measure_min_count::<H, Avx512Lanes, 16>()
+                .map(|min_count| WideKernel::Avx512 { min_count }),
+            Level::Avx2 => measure_min_count::<H, Avx2Lanes, 8>()
+                .map(|min_count| WideKernel::Avx2 { min_count }),
+            Level::Sse | Level::Library => None,
+        };
+        kernel.unwrap_or(WideKernel::None)
+    })
+}
+
+/// Returns the fewest occupied lanes with which `L` is faster than SHA-NI, if it ever is.
+///
+/// # Safety
+/// The CPU must have SHA-NI and the features of `L`.
+unsafe fn measure_min_count<H: HashFunction, L: Lanes<COUNT>, const COUNT: usize>() -> Option<usize>
+{
+    // The least of several durations includes no interrupt, and no warm-up of the vector units.
+    let (mut wide_duration, mut narrow_duration) = (Duration::MAX, Duration::MAX);
+    for _ in 0..16 {
+        wide_duration = wide_duration.min(measure_duration::<H, L, COUNT>());
+        narrow_duration = narrow_duration.min(measure_duration::<H, ShaNiLanes<3>, 3>());
+    }
+    let break_even_count = 3.0 * wide_duration.div_duration_f64(narrow_duration);
+    // A clock that is too coarse for these durations gives NaN or infinity.
+    let break_even_count = if break_even_count.is_finite() {
+        break_even_count as usize
+    } else {
+        COUNT / 2
+    };
+    (break_even_count < COUNT).then_some(break_even_count.max(2) + 1)
+}
+
+/// # Safety
+/// The CPU must have the features of `L`.
+unsafe fn measure_duration<H: HashFunction, L: Lanes<COUNT>, const COUNT: usize>() -> Duration {
+    let (blocks, mut lanes) = ([[0; BLOCK_LENGTH]; 32], L::default());
+    let start_time = Instant::now();
+    black_box(&mut lanes).compress_blocks::<H>(black_box(&[&blocks[..]; COUNT]));
+    start_time.elapsed()
 }
 
 /// The unhashed blocks of one message.
@@ -96,11 +186,16 @@ pub fn compress_messages<'a, H: HashFunction>(
             });
         }
     }
-    // SAFETY: every key proves that the CPU has SHA-NI, and its level whether it has AVX-512.
+    // SAFETY: `key` proves that the CPU has SHA-NI and the features of the wide kernel.
     unsafe {
-        if key.level == Level::Avx512 {
-            let min_count = H::MIN_AVX512_LANE_COUNT.select_value();
-            run_kernel::<H, Avx512Lanes, 16>(min_count, &mut remainders, states);
+        match choose_wide_kernel::<H>(key) {
+            WideKernel::Avx512 { min_count } => {
+                run_kernel::<H, Avx512Lanes, 16>(min_count, &mut remainders, states)
+            }
+            WideKernel::Avx2 { min_count } => {
+                run_kernel::<H, Avx2Lanes, 8>(min_count, &mut remainders, states)
+            }
+            WideKernel::None => {}
         }
         run_kernel::<H, ShaNiLanes<3>, 3>(3, &mut remainders, states);
         run_kernel::<H, ShaNiLanes<2>, 2>(2, &mut remainders, states);
@@ -126,12 +221,16 @@ pub fn compress_single_blocks<'a, H: HashFunction>(
     }
     // SAFETY: as in `compress_messages`.
     unsafe {
-        let mut rest = &mut messages[..];
-        if key.level == Level::Avx512 {
-            let min_count = H::MIN_AVX512_LANE_COUNT.select_value();
-            rest = compress_groups::<H, Avx512Lanes, 16>(min_count, rest);
-        }
-        rest = compress_groups::<H, ShaNiLanes<2>, 2>(2, rest);
+        let rest = match choose_wide_kernel::<H>(key) {
+            WideKernel::Avx512 { min_count } => {
+                compress_groups::<H, Avx512Lanes, 16>(min_count, &mut messages)
+            }
+            WideKernel::Avx2 { min_count } => {
+                compress_groups::<H, Avx2Lanes, 8>(min_count, &mut messages)
+            }
+            WideKernel::None => &mut messages[..],
+        };
+        let rest = compress_groups::<H, ShaNiLanes<2>, 2>(2, rest);
         compress_groups::<H, ShaNiLanes<1>, 1>(1, rest);
     }
 }

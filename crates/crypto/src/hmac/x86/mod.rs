@@ -18,10 +18,7 @@ mod sha256;
 mod sha_ni;
 mod vector;
 
-use std::{
-    arch::x86_64::{__cpuid, __m128i},
-    sync::LazyLock,
-};
+use std::arch::x86_64::__m128i;
 
 use zeroize::Zeroizing;
 
@@ -37,27 +34,11 @@ type State = [u32; 8];
 /// A chaining value in the layout of the SHA-NI instructions.
 type ShaNiState = [__m128i; 2];
 
-/// Intel's SHA-NI is slower than AMD's, relative to their AVX-512.
-struct PerVendor {
-    intel: usize,
-    other: usize,
-}
-
-impl PerVendor {
-    fn select_value(&self) -> usize {
-        static IS_INTEL: LazyLock<bool> =
-            LazyLock::new(|| __cpuid(0).ebx.to_le_bytes() == *b"Genu");
-        if *IS_INTEL { self.intel } else { self.other }
-    }
-}
-
 /// The arithmetic of one hash function. Each method requires the CPU features of its register type.
 trait HashFunction {
     const ALGORITHM: MacAlgorithm;
     const STATE_WORD_COUNT: usize = Self::ALGORITHM.tag_length() / 4;
     const INITIAL_STATE: State;
-    /// With fewer occupied lanes, SHA-NI is faster than AVX-512.
-    const MIN_AVX512_LANE_COUNT: PerVendor;
     /// True if AVX2 runs the rounds of a shared schedule faster than SHA-NI does.
     const PREFERS_AVX2: bool;
     const ROUND_COUNT: usize;

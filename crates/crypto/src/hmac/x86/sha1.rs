@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{HashFunction, PerVendor, ShaNiState, State, vector::Vector};
+use super::{HashFunction, ShaNiState, State, vector::Vector};
 use crate::MacAlgorithm;
 
 const ROUND_CONSTANTS: [u32; 4] = [0x5a827999, 0x6ed9eba1, 0x8f1bbcdc, 0xca62c1d6];
@@ -14,7 +14,6 @@ impl HashFunction for Sha1 {
     const INITIAL_STATE: State = [
         0x67452301, 0xefcdab89, 0x98badcfe, 0x10325476, 0xc3d2e1f0, 0, 0, 0,
     ];
-    const MIN_AVX512_LANE_COUNT: PerVendor = PerVendor { intel: 5, other: 7 };
     const PREFERS_AVX2: bool = true;
     const ROUND_COUNT: usize = 80;
     const MAX_UNROLLED_STEP_COUNT: usize = 80;

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{HashFunction, PerVendor, ShaNiState, State, vector::Vector};
+use super::{HashFunction, ShaNiState, State, vector::Vector};
 use crate::MacAlgorithm;
 
 const ROUND_CONSTANTS: [u32; 64] = [
@@ -24,10 +24,6 @@ impl HashFunction for Sha256 {
         0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
         0x5be0cd19,
     ];
-    const MIN_AVX512_LANE_COUNT: PerVendor = PerVendor {
-        intel: 9,
-        other: 10,
-    };
     const PREFERS_AVX2: bool = false;
     const ROUND_COUNT: usize = 64;
     const MAX_UNROLLED_STEP_COUNT: usize = 8;
