@@ -55,6 +55,22 @@ so the window is twice the remaining estimator's 1.5 s. In three more rounds tha
 Without early tags, the responses behind one of over 2 MiB reach the edge with that one's first credits, not while its first fill waits. In the
 simulation of the original mix of five files, the four later fills have started after 0 to 0.9 MB of the first 6 MB (8 seeds).
 
+## The initial window
+
+[W16](bugs/w16-pipelined-response.md) cut the least window from 2 MiB to 512 KiB. Ten small files exceed that, so a new connection's pipeline waited for a credit, the origin's input interval and a second barrier.
+`benchmark-deployed long-tail --scale 0.3`, one build with either constant, two alternating runs on a busy machine:
+
+| Least window | Light load: origin µs per request; p50; p99, ms | Heavy load |
+|---|---|---|
+| 512 KiB | 262-278; 9.5; 22-25 | 130-147; 20-22; 108-221 |
+| 2 MiB | 222-238; 6.1-7.9; 19-22 | 112-113; 15-16; 38-40 |
+
+Restoring the constant would reopen W16, an index behind a package of 1.9 MiB. Keeping the first barrier's state would save the barrier but not the wait for the credit.
+So responses of up to 512 KiB start within the first 2 MiB after the client has drained everything. A longer response ends that window, and credits do not move it, so a slow client gets it once.
+An index behind 2 MiB of small files can again be chosen before a stalled client has read them, which P3 allows.
+
+At `--scale 0.5` and heavy load, one run before and one after gave a p99 of 49 and 31 ms; other changes lay between those builds.
+
 ## Congestion control
 
 All first figures were from hosts with BBR, but most distributions default to CUBIC. The emulator's namespaces may only choose Reno, which shares the two behaviours that matter. Seconds, 3 origins in eu, one run each on a busy machine:
