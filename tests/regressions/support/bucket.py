@@ -221,13 +221,16 @@ class BucketCluster(ConsensusCluster):
         expected_epoch = wait_until(lambda: self.get_store_report(config), 60)["collection_epoch"] + count
         assert wait_until(lambda: self.get_store_report(config).get("collection_epoch", 0) >= expected_epoch, 60, 0.3)
 
+    def list_files(self, origin, name):
+        """Returns the files below the data directory's subdirectory `name`."""
+        walk = os.walk(Path(origin["data_directory"]) / name)
+        return [Path(directory) / file_name for directory, _, names in walk for file_name in names]
+
     def measure_directory(self, origin, name):
-        """Returns the bytes in the files below the data directory's subdirectory `name`."""
         size = 0
-        for directory, _, names in os.walk(Path(origin["data_directory"]) / name):
-            for file_name in names:
-                with contextlib.suppress(FileNotFoundError):
-                    size += os.stat(Path(directory) / file_name).st_size
+        for path in self.list_files(origin, name):
+            with contextlib.suppress(FileNotFoundError):
+                size += path.stat().st_size
         return size
 
     def erase_caches(self):
