@@ -8,7 +8,7 @@ from regressions.support.commands import get_generation, run_checked
 from regressions.support.http_client import SlowDownload
 from regressions.support.waiting import wait_until
 
-REPLACE_ALL = ("--max-delete", "1000")
+REPLACE_ALL = ("--delete", "--max-delete", "1000")
 
 
 def create_small_files(count):

@@ -25,7 +25,7 @@ def test_site_moves_to_the_bucket_and_back_under_load():
         cluster.publish_files(files)
         configure_origins(cluster, cluster.origins)
         assert cluster.get_store_report()["phase"] == "local"
-        load = BackgroundLoad(cluster, cluster.edges, FILES, connection_count=2, interval=0.02)
+        load = BackgroundLoad(cluster, cluster.edges, {f"/{name}": FILES[name] for name in FILES}, connection_count=2, interval=0.02)
         run_checked(cluster, "store move bucket")
         for origin in cluster.origins:
             assert wait_until(lambda origin=origin: cluster.measure_directory(origin, "blobs") < MIB, 60)

@@ -9,7 +9,7 @@ from regressions.support.identity import isolate_origins, start_nodes
 from regressions.support.waiting import wait_until
 
 FILES = {"index": create_content("index", KIB), "package": create_content("package", 3 * MIB)}
-REPLACE_ALL = ("--max-delete", "1000")
+REPLACE_ALL = ("--delete", "--max-delete", "1000")
 
 
 def test_catalog_backup_is_restored_and_its_lost_objects_are_uploaded_again(tmp_path):

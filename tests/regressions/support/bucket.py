@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -28,6 +29,7 @@ PROMPT_COLLECTION = (
     "publishing.retained_generations=1",
     "store.deletion_delay=0s",
 )
+DEFERRAL_SECONDS = 20
 XML_NAMESPACE = "{http://s3.amazonaws.com/doc/2006-03-01/}"
 
 
@@ -127,6 +129,11 @@ class FaultyRequestHandler(http.server.BaseHTTPRequestHandler):
 
     def forward_request(self):
         proxy = self.server
+        if self.path.startswith("/_faults?"):
+            proxy.faults = dict(urllib.parse.parse_qsl(self.path.split("?")[1]))
+            self.close_connection = True
+            self.send_reply(200, [], b"")
+            return
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         operation = {"POST": "DELETE"}.get(self.command, self.command)
         operation = "MARKER" if "/site-" in self.path else "LIST" if "list-type" in self.path else operation
@@ -144,11 +151,14 @@ class FaultyRequestHandler(http.server.BaseHTTPRequestHandler):
         if fault == "discard":
             self.send_reply(200, [("ETag", '"0"')], b"")
             return
+        if fault == "defer":
+            self.send_reply(200, [("Connection", "close")], b"<DeleteResult></DeleteResult>")
+            time.sleep(DEFERRAL_SECONDS)
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", proxy.target_port)) as connection:
             connection.request(self.command, self.path, body, dict(self.headers))
             response = connection.getresponse()
             content = response.read()
-        if fault == "lose-reply":
+        if fault in ("lose-reply", "defer"):
             self.close_connection = True
             return
         if fault == "corrupt" and content:
@@ -176,7 +186,8 @@ class FaultyRequestHandler(http.server.BaseHTTPRequestHandler):
 class FaultyProxy(http.server.ThreadingHTTPServer):
     """`faults` maps GET, HEAD, PUT, LIST, DELETE, MARKER or * to a fault.
 
-    The faults are hold (until it is removed), reset, throttle, discard (a PUT), lose-reply, corrupt and truncate.
+    The faults are hold (until it is removed), reset, throttle, discard (a PUT), defer (a DELETE), lose-reply,
+    corrupt and truncate. A request for `/_faults?OPERATION=FAULT` replaces them.
     """
 
     request_queue_size = 1024
@@ -242,3 +253,12 @@ class BucketCluster(ConsensusCluster):
             self.start_node(node)
         for node in self.origins + self.edges:
             self.wait_until_ready(node)
+
+
+if __name__ == "__main__":
+    # For `splitkey-faults run --bucket`, which ends it.
+    port_path, secret_path = map(Path, sys.argv[1:])
+    with S3Server() as s3_server:
+        secret_path.write_text(SECRET_ACCESS_KEY)
+        port_path.write_text(str(FaultyProxy(s3_server.port).server_port))
+        threading.Event().wait()

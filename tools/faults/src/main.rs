@@ -60,13 +60,10 @@ fn main() -> Result<()> {
                 .map_or_else(|| find_binary("splitkey"), Ok)?;
             record_and_check(&options, faults.previous_binary.is_some(), |recorder| {
                 let machines = Machines::start(
-                    faults.origins,
-                    faults.edges + 1,
-                    faults.regions,
+                    &faults,
                     // The default reserve covers the long file, which then needs no takeover.
                     options.seed % 2 == 1,
                     &binary,
-                    faults.previous_binary.as_deref(),
                     &options.output_directory,
                 )?;
                 let site = machines.describe_site();

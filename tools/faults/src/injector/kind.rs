@@ -65,11 +65,41 @@ pub enum FaultKind {
     RecoverWithoutOrigin,
     /// One of the three procedures that restart origins, with a fault of another origin in each step
     FaultsDuringProcedure,
+    /// This kind and those after it need --bucket
+    ResetBucketConnections,
+    StallBucket,
+    ThrottleBucket,
+    CorruptBucketReplies,
+    TruncateBucketReplies,
+    /// The bucket stores each object, but the origin does not learn of that
+    LoseBucketWriteReplies,
+    /// The bucket acknowledges each deletion, and carries it out 20 s later
+    DelayBucketDeletions,
+    /// A restored catalog, on the same bucket, in which everything is deleted. It needs a spare origin
+    RehearseOnBucket,
 }
 
 use FaultKind::*;
 
 impl FaultKind {
+    /// Returns the setting of the bucket's proxy.
+    pub fn get_bucket_fault(self) -> Option<&'static str> {
+        Some(match self {
+            ResetBucketConnections => "*=reset",
+            StallBucket => "*=hold",
+            ThrottleBucket => "*=throttle",
+            CorruptBucketReplies => "GET=corrupt",
+            TruncateBucketReplies => "GET=truncate",
+            LoseBucketWriteReplies => "PUT=lose-reply",
+            DelayBucketDeletions => "DELETE=defer",
+            _ => return None,
+        })
+    }
+
+    pub fn needs_bucket(self) -> bool {
+        self == RehearseOnBucket || self.get_bucket_fault().is_some()
+    }
+
     pub fn loses_origin_data(self) -> bool {
         matches!(
             self,
@@ -95,6 +125,7 @@ impl FaultKind {
                 | ElectDuringStalledSyncs
                 | RecoverWithoutOrigin
                 | FaultsDuringProcedure
+                | RehearseOnBucket
         )
     }
 
@@ -132,6 +163,7 @@ impl FaultKind {
             || self.is_procedure()
             || other.is_procedure()
             || self.loses_origin_data() && other.loses_origin_data()
+            || self.needs_bucket() && other.needs_bucket()
             || self.is_partition() && other.is_partition())
     }
 }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use kind::FaultKind::{self, *};
 use parking_lot::Mutex;
@@ -44,6 +44,9 @@ pub struct InjectorOptions {
     /// Give each pair of origins a region, and so regional barriers
     #[arg(long)]
     pub regions: bool,
+    /// Keep the content in a SeaweedFS bucket, and add that bucket's faults
+    #[arg(long, conflicts_with = "previous_binary")]
+    pub bucket: bool,
     /// Start the nodes with this build of release 0.4.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
@@ -112,6 +115,8 @@ impl<'a, 'w> Injector<'a, 'w> {
             &options.kinds
         }
         .to_vec();
+        kinds.retain(|kind| options.bucket || !kind.needs_bucket());
+        anyhow::ensure!(!kinds.is_empty(), "these --kinds need --bucket");
         let shuffles = std::iter::repeat_with(|| {
             kinds.shuffle(&mut self.random);
             kinds.clone()
@@ -166,6 +171,9 @@ impl<'a, 'w> Injector<'a, 'w> {
             indexes
                 .into_iter()
                 .try_for_each(|index| self.end_fault(kind, index))?;
+            if kind.get_bucket_fault().is_some() {
+                self.set_bucket_faults("")?;
+            }
             let time = start_time..self.recorder.get_time();
             self.recorder.record_event(Event::Fault {
                 time,
@@ -178,6 +186,18 @@ impl<'a, 'w> Injector<'a, 'w> {
         removed_indexes
             .into_iter()
             .try_for_each(|index| self.machines.add_origin(self.machines.get_node(index)))
+    }
+
+    fn set_bucket_faults(&self, faults: &str) -> Result<()> {
+        (self.machines.bucket.iter()).try_for_each(|bucket| bucket.set_faults(faults))
+    }
+
+    fn rehearse_on_bucket(&self) -> Result<()> {
+        let origins = &self.machines.cluster.origins;
+        let spare = (self.stopped_indexes.iter().find_map(|index| origins.get(*index)))
+            .context("rehearse-on-bucket needs at most 7 origins")?;
+        // Several rounds of collection would run in this time.
+        (self.machines).rehearse_restore(spare, || std::thread::sleep(LONG_FAULT_DURATION))
     }
 
     /// Prints the start of a fault, and returns the names of its nodes.
@@ -236,7 +256,7 @@ impl<'a, 'w> Injector<'a, 'w> {
                     .chain(first_edge_index..node_count)
                     .collect();
             }
-            _ if kind.is_procedure() => return Vec::new(),
+            _ if kind.is_procedure() || kind.needs_bucket() => return Vec::new(),
             PartitionRegion | SuspendRegion | KillRegion => {
                 let start = random.random_range(..origin_count / REGION_SIZE) * REGION_SIZE;
                 (start..start + REGION_SIZE, REGION_SIZE)
@@ -284,6 +304,8 @@ impl<'a, 'w> Injector<'a, 'w> {
             ElectDuringStalledSyncs => return self.elect_during_stalled_syncs(),
             RecoverWithoutOrigin => return self.recover_without_origin(random),
             FaultsDuringProcedure => return self.run_procedure_with_faults(random),
+            RehearseOnBucket => return self.rehearse_on_bucket(),
+            _ if let Some(fault) = kind.get_bucket_fault() => self.set_bucket_faults(fault)?,
             _ if kind.is_partition() => self.start_partition(kind, indexes, random),
             _ => {}
         }

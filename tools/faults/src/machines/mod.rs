@@ -1,5 +1,6 @@
 //! A local cluster in which each node has its own disk, clock and network paths.
 
+mod bucket;
 mod disk;
 mod membership;
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use bucket::BucketServer;
 use disk::{DISK_SIZE, copy_directory};
 pub use disk::{
     DiskFault, clear_directory, corrupt_files, create_unreferenced_blobs, fill_disk, free_disk,
@@ -24,6 +26,7 @@ use splitkey_harness::{
     create_faketime_command, remove_faketime_files, wait_until,
 };
 
+use crate::injector::InjectorOptions;
 use crate::workload::Site;
 
 /// Low enough that refilling emptied edges approaches it.
@@ -75,6 +78,7 @@ pub struct Machines {
     /// The later origins are spares: stopped, and members only while the cluster has grown.
     pub origin_count: usize,
     pub has_regions: bool,
+    pub bucket: Option<BucketServer>,
     /// Each origin's `origins` key with the spares.
     origin_lists: Vec<Vec<toml::Value>>,
     paths: Vec<NetworkPath>,
@@ -84,14 +88,13 @@ pub struct Machines {
 
 impl Machines {
     pub fn start(
-        origin_count: usize,
-        edge_count: usize,
-        has_regions: bool,
+        shape: &InjectorOptions,
         has_short_reserve: bool,
         binary: &Path,
-        previous_binary: Option<&Path>,
         log_directory: &Path,
     ) -> Result<Self> {
+        let (origin_count, edge_count, has_regions) = (shape.origins, shape.edges + 1, shape.regions);
+        let previous_binary = shape.previous_binary.as_deref();
         // The dynamic loader ignores a missing library.
         let year = create_faketime_command(Path::new("date"))
             .env("FAKETIME", "2001-06-01 00:00:00")
@@ -121,12 +124,15 @@ impl Machines {
             options = options.with_origin_setting("tagging.outage_reserve=5s");
         }
         let group = ProcessGroup::create(&std::env::temp_dir())?;
+        let bucket = (shape.bucket.then(|| BucketServer::start(&group))).transpose()?;
+        (options.origin_set).extend(bucket.iter().flat_map(BucketServer::list_origin_settings));
         let empty_tree = tempfile::tempdir_in(&group.directory)?;
         let first_binary = previous_binary.unwrap_or(binary);
         let mut machines = Self {
             cluster: DevCluster::start(first_binary, &options, empty_tree.path(), group)?,
             origin_count,
             has_regions,
+            bucket,
             origin_lists: Vec::new(),
             paths: Vec::new(),
             previous_binary: previous_binary.map(Into::into),
