@@ -78,6 +78,8 @@ seen once) and T (faults of the tests).
 - [Replication and garbage collection of blobs](blob-lifecycle.md)
 - [Counting copies instead of reading reports of losses](copy-counting.md)
 - [Reading content that is not on the origin's disk](remote-reads.md)
+- [Blobs in a bucket](bucket.md)
+- [The origins' cache of the bucket](bucket-cache.md)
 - [Packs for small blobs at the origin](origin-packs.md)
 - [Backup and restore](backup.md)
 

@@ -106,3 +106,22 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, archive: /quiet }
             exp_annotations: { summary: "The job of /quiet runs, but has found no change for 10d 0h 0m 0s." }
+
+  - name: a failing bucket is reported for each origin, and its damage once
+    interval: 1m
+    input_series:
+      - { series: 'splitkey_origin_bucket_failing{instance="a"}', values: 1x30 }
+      - { series: 'splitkey_origin_bucket_failing{instance="b"}', values: 1 0x29 }
+      - { series: 'splitkey_origin_bucket_damaged_blobs{instance="a"}', values: 3x30 }
+      - { series: 'splitkey_origin_bucket_damaged_blobs{instance="b"}', values: 3x30 }
+    alert_rule_test:
+      - alertname: SplitkeyBucketFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a cannot use the bucket, and serves only cached content." }
+      - alertname: SplitkeyBucketDamaged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: 3 blobs are missing or wrong in the bucket; publish the source again. }

@@ -98,6 +98,30 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} cannot repair {{ $value }} blobs." }
 
+      - alert: SplitkeyBucketFailing
+        expr: splitkey_origin_bucket_failing == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} cannot use the bucket, and serves only cached content." }
+
+      - alert: SplitkeyBucketDamaged
+        expr: max(splitkey_origin_bucket_damaged_blobs) > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} blobs are missing or wrong in the bucket; publish the source again." }
+
+      - alert: SplitkeyBucketCollectionStopped
+        expr: max(splitkey_origin_bucket_collection_stopped) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "Nothing is deleted from the bucket; see splitkey store status." }
+
+      - alert: SplitkeyBucketCacheDiskFailed
+        expr: splitkey_origin_bucket_cache_failed_disks > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot write to {{ $value }} cache disks." }
+
       - alert: SplitkeyOriginDiskLow
         expr: splitkey_disk_available_bytes{kind!="cache"} / splitkey_disk_size_bytes < 0.15
         for: 15m

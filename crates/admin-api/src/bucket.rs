@@ -10,6 +10,8 @@ use splitkey_link::{
     rpc::{self, Limits, Route, Rpc},
 };
 
+use crate::format::format_count;
+
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One origin's view of the bucket. Its catalog may be stale.
@@ -48,34 +50,28 @@ pub struct MoveProgress {
 }
 
 impl BucketReport {
-    /// Describes what is wrong with the site's use of the bucket.
-    pub fn list_site_problems(&self) -> Vec<String> {
-        let damage = (self.damaged_blob_count > 0).then(|| {
-            format!(
-                "the objects of {} files are missing or wrong in the bucket",
-                self.damaged_blob_count
-            )
-        });
-        let suspension = self.is_collection_suspended.then(|| {
-            "nothing is deleted from the bucket, not even after a takedown, until `splitkey store resume-collection`".into()
-        });
-        let failure = (self.collection_error.as_ref())
-            .map(|cause| format!("cannot delete from the bucket: {cause}"));
-        [damage, suspension, failure]
-            .into_iter()
-            .flatten()
-            .collect()
+    pub fn describe_damage(&self) -> Option<String> {
+        let count = format_count(self.damaged_blob_count, "file");
+        (self.damaged_blob_count > 0)
+            .then(|| format!("the content of {count} is missing or wrong in the bucket"))
     }
 
-    /// Describes what is wrong at this origin alone.
-    pub fn list_origin_problems(&self) -> Vec<String> {
-        let disks = (self.failed_cache_disk_count > 0).then(|| {
-            format!(
-                "{} cache disks cannot be written",
-                self.failed_cache_disk_count
-            )
-        });
-        self.error.iter().cloned().chain(disks).collect()
+    pub fn describe_collection_obstacle(&self) -> Option<String> {
+        match &self.collection_error {
+            _ if self.is_collection_suspended => Some(
+                "nothing is deleted from the bucket until `splitkey store resume-collection`"
+                    .into(),
+            ),
+            cause => Some(format!(
+                "cannot delete from the bucket: {}",
+                cause.as_ref()?
+            )),
+        }
+    }
+
+    pub fn describe_cache_fault(&self) -> Option<String> {
+        let count = format_count(self.failed_cache_disk_count, "cache disk");
+        (self.failed_cache_disk_count > 0).then(|| format!("cannot write to {count}"))
     }
 }
 

@@ -15,6 +15,7 @@ use splitkey_tls::{CertificateSummary, KeyType};
 use tokio::time::timeout;
 
 use crate::{
+    bucket::{BucketReport, GetBucketReport, StoreStatus},
     cluster::{ClusterStanding, GetClusterStanding, serialize_identity},
     cuts::CutFinding,
     evidence::{
@@ -63,6 +64,7 @@ pub struct SiteStatus {
     pub recent_requests: RequestCounts,
     /// The most serious first.
     pub problems: Vec<Problem>,
+    pub store: StoreStatus,
     pub delivered_bytes_per_second: f64,
     pub origin_sent_bytes_per_second: f64,
     /// `None` if nothing was delivered.
@@ -285,6 +287,8 @@ pub struct Reply {
     pub edge_claims: BTreeMap<String, SlowOrigins>,
     /// `None` if the origin is unreachable or runs release 0.4.0.
     pub storage: Option<StorageReport>,
+    /// Like `storage`.
+    pub bucket: Option<BucketReport>,
     pub edge_conditions: BTreeMap<String, EdgeCondition>,
 }
 
@@ -302,6 +306,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             disk_fault,
             standing,
             storage,
+            bucket,
             edge_conditions,
             slow_origins,
             edge_claims,
@@ -320,6 +325,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 client.invoke(GetClusterStanding, &origin, &())
             ),
             timeout(REPORT_TIMEOUT, client.invoke(GetStorage, &origin, &())),
+            timeout(REPORT_TIMEOUT, client.invoke(GetBucketReport, &origin, &())),
             timeout(
                 REPORT_TIMEOUT,
                 client.invoke(GetEdgeConditions, &origin, &())
@@ -349,6 +355,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             slow_origins: slow_origins.ok().and_then(Result::ok).unwrap_or_default(),
             edge_claims: edge_claims.ok().and_then(Result::ok).unwrap_or_default(),
             storage: storage.ok().and_then(Result::ok),
+            bucket: bucket.ok().and_then(Result::ok),
             edge_conditions: edge_conditions
                 .ok()
                 .and_then(Result::ok)
@@ -503,6 +510,12 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         archives: newest_storage.map_or(Vec::new(), |(_, storage)| storage.archives.clone()),
         lost_files: find_lost_files(replies).unwrap_or_default(),
         recent_requests: iterate_health().map(|health| &health.recent_requests).sum(),
+        store: StoreStatus {
+            origins: (replies
+                .iter()
+                .map(|reply| (reply.origin.name.clone(), reply.bucket.clone())))
+            .collect(),
+        },
         problems: Vec::new(),
         generation: catalog.map(|catalog| catalog.generation),
         file_count: catalog.map(|catalog| catalog.file_count),

@@ -1,9 +1,8 @@
 """The origins' caches add up, survive a restart, and are verified."""
 
 from regressions.support.bucket import BucketCluster, S3Server
-from regressions.support.cluster import KIB, MIB, create_content
+from regressions.support.cluster import KIB, create_content
 from regressions.support.waiting import wait_until
-
 
 
 def test_bucket_sends_once_what_fits_in_the_caches_together():

@@ -77,7 +77,9 @@ def test_takedown_purges_objects_packs_and_caches_and_can_be_lifted():
         assert wait_until(lambda: all(is_cached(cluster, content) for content in secrets.values()), 10)
         run_checked(cluster, "takedown", "/secret/small", "/secret/large")
         for content in secrets.values():
-            assert wait_until(lambda content=content: not (server.find_keys(content) or is_cached(cluster, content)), 60)
+            assert wait_until(
+                lambda content=content: not (server.find_keys(content) or is_cached(cluster, content)), 60
+            )
         cluster.check_files(create_small_files(50))
         for blob_hash in re.findall("[0-9a-f]{64}", run_checked(cluster, "takedown", "--list").stdout):
             run_checked(cluster, "takedown", "--lift", blob_hash)

@@ -25,7 +25,9 @@ def test_site_moves_to_the_bucket_and_back_under_load():
         cluster.publish_files(files)
         configure_origins(cluster, cluster.origins)
         assert cluster.get_store_report()["phase"] == "local"
-        load = BackgroundLoad(cluster, cluster.edges, {f"/{name}": FILES[name] for name in FILES}, connection_count=2, interval=0.02)
+        load = BackgroundLoad(
+            cluster, cluster.edges, {f"/{name}": FILES[name] for name in FILES}, connection_count=2, interval=0.02
+        )
         run_checked(cluster, "store move bucket")
         for origin in cluster.origins:
             assert wait_until(lambda origin=origin: cluster.measure_directory(origin, "blobs") < MIB, 60)
@@ -48,7 +50,9 @@ def test_move_needs_every_origin_and_resumes_after_a_crash():
         cluster.publish_files(FILES)
         configure_origins(cluster, cluster.origins[:2])
         refusal = cluster.run_command("store move bucket")
-        assert refusal.returncode != 0 and "origin-2" in refusal.output and "store.url" in refusal.output, refusal.output
+        assert refusal.returncode != 0 and "origin-2" in refusal.output and "store.url" in refusal.output, (
+            refusal.output
+        )
         configure_origins(cluster, cluster.origins[2:])
 
         # The bucket acknowledges objects without storing them.

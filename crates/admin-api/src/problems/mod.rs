@@ -1,6 +1,7 @@
 //! What in a site's status needs an operator's attention, what it means and what to do.
 
 mod avoidance;
+mod bucket;
 mod clusters;
 mod edges;
 mod origins;
@@ -110,7 +111,9 @@ pub enum ProblemKind {
     ClusterRefused,
     NoEdge,
     CertificateExpired,
+    BucketFailing,
     DiskFault,
+    DamagedObjects,
     LostFiles,
     NoEdgeInDns,
     Refusals,
@@ -121,6 +124,8 @@ pub enum ProblemKind {
     RegionDown,
     CertificateExpires,
     LostOldFiles,
+    CollectionStopped,
+    CacheDiskFault,
     LowDiskSpace,
     CatchingUp,
     MissingBlobs,
@@ -171,6 +176,26 @@ impl ProblemKind {
                 Warning,
                 "The origin cannot store files, and may be unable to read them. Edges avoid it.",
                 "Check the disk that holds the origin's `blobs` directory.",
+            ),
+            Self::BucketFailing => (
+                Warning,
+                "The origin serves only what its region has cached, and takes no uploads. Edges prefer other origins.",
+                "Check the bucket, the network to it, the origin's clock and its `[store]` table.",
+            ),
+            Self::DamagedObjects => (
+                Degraded,
+                "Requests for these files get 503, unless they are cached.",
+                "Publish the source again, which uploads them. Look for a lifecycle rule or a program that changes the bucket.",
+            ),
+            Self::CollectionStopped => (
+                Warning,
+                "The bucket grows, and content that is taken down stays in it.",
+                "After a restore or a forced recovery, resume once the former cluster is given up. Otherwise check the bucket's permissions.",
+            ),
+            Self::CacheDiskFault => (
+                Warning,
+                "The origin caches less, and reads more from the bucket.",
+                "Check the directories in `store.cache_disks`, and restart the origin if it could not open one.",
             ),
             Self::LostFiles => (
                 Degraded,
@@ -294,6 +319,7 @@ impl ProblemKind {
 /// The most serious first. Problems with equal messages are adjacent.
 pub(crate) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
     let mut problems = site::list_problems(status);
+    problems.extend(bucket::list_problems(status));
     problems.extend(clusters::list_problems(status));
     problems.extend(origins::list_problems(status));
     problems.extend(edges::list_problems(status));

@@ -114,8 +114,9 @@ async fn print_status(admin: &Admin, is_json: bool) -> anyhow::Result<()> {
         text += &format!("The bucket has {count} objects ({size}).\n");
     }
     text.extend(
-        site.list_site_problems()
+        [site.describe_damage(), site.describe_collection_obstacle()]
             .into_iter()
+            .flatten()
             .map(|problem| format!("(!) {problem}\n")),
     );
     let rows = status.origins.iter().map(|(name, report)| match report {
@@ -127,7 +128,14 @@ async fn print_status(admin: &Admin, is_json: bool) -> anyhow::Result<()> {
                 ByteSize(report.cache_used_bytes),
                 ByteSize(report.cache_size_bytes)
             ),
-            report.list_origin_problems().join("; "),
+            Vec::from_iter(
+                report
+                    .error
+                    .clone()
+                    .into_iter()
+                    .chain(report.describe_cache_fault()),
+            )
+            .join("; "),
         ],
         None => [
             name.clone(),

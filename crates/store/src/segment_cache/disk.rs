@@ -1,4 +1,5 @@
-//! One directory of the cache. A segment is a file with its content and then its proof.
+//! One directory of the cache. A segment is a file with its content and then its proof, and its name ends
+//! with its class.
 
 use std::{
     fs::{self, File},
@@ -30,7 +31,7 @@ const BLOCK_SIZE: u64 = 4096;
 /// More than the proof of any segment.
 const MAX_PROOF_SIZE: u64 = 2048;
 /// Copies get all the space that owned segments leave, and at least this fraction.
-const MIN_COPY_DIVISOR: u64 = 10;
+const MIN_COPY_DIVISOR: u64 = 20;
 const MAX_RESERVE_DIVISOR: u64 = 10;
 /// The rest holds segments that have been read once, so that a crawl evicts nothing popular.
 const REUSED_FRACTION: f64 = 0.7;
@@ -78,17 +79,28 @@ fn format_shard_name(segment: Segment) -> String {
     format!("{:02x}", segment.blob.hash.0[0] ^ segment.index as u8)
 }
 
-fn format_path(segment: Segment) -> String {
+const CLASS_SUFFIXES: [(CacheClass, &str); 2] =
+    [(CacheClass::Owned, "owned"), (CacheClass::Copy, "copy")];
+
+fn format_path(segment: Segment, class: CacheClass) -> String {
     let (shard, name) = (format_shard_name(segment), format_file_name(segment.blob));
-    format!("{shard}/{name}.{}", segment.index)
+    format!(
+        "{shard}/{name}.{}.{}",
+        segment.index, CLASS_SUFFIXES[class as usize].1
+    )
 }
 
-fn parse_segment_name(name: &str) -> Option<Segment> {
-    let (blob, index) = name.split_once('.')?;
-    Some(Segment {
+fn parse_segment_name(name: &str) -> Option<(Segment, CacheClass)> {
+    let (blob, rest) = name.split_once('.')?;
+    let (index, suffix) = rest.split_once('.')?;
+    let segment = Segment {
         blob: parse_file_name(blob)?,
         index: index.parse().ok()?,
-    })
+    };
+    Some((
+        segment,
+        CLASS_SUFFIXES.iter().find(|(_, known)| *known == suffix)?.0,
+    ))
 }
 
 impl CacheDisk {
@@ -123,14 +135,13 @@ impl CacheDisk {
         Ok(disk)
     }
 
-    /// Their class is not stored, so they count as owned.
     fn index_existing_files(&self) {
         let shards = (0..=u8::MAX).map(|shard| self.config.directory.join(format!("{shard:02x}")));
         for entry in shards.flat_map(fs::read_dir).flatten().flatten() {
-            if let Some(segment) = entry.file_name().to_str().and_then(parse_segment_name)
+            if let Some((segment, class)) = entry.file_name().to_str().and_then(parse_segment_name)
                 && !self.contains(segment)
             {
-                self.insert_segment(segment, CacheClass::Owned, self.config.size);
+                self.insert_segment(segment, class, self.config.size);
             }
         }
     }
@@ -139,9 +150,10 @@ impl CacheDisk {
         self.owned.contains_key(&segment) || self.copies.contains_key(&segment)
     }
 
-    /// Returns whether this disk has `segment`.
-    pub fn record_hit(&self, segment: Segment) -> bool {
-        self.owned.get(&segment).is_some() || self.copies.get(&segment).is_some()
+    /// Returns `None` unless this disk has `segment`.
+    pub fn record_hit(&self, segment: Segment) -> Option<CacheClass> {
+        (self.owned.get(&segment).map(|()| CacheClass::Owned))
+            .or_else(|| self.copies.get(&segment).map(|()| CacheClass::Copy))
     }
 
     pub fn get_used_size(&self) -> u64 {
@@ -152,13 +164,14 @@ impl CacheDisk {
         self.has_failed.load(Relaxed)
     }
 
-    pub fn open_file(&self, segment: Segment, mode: IoMode) -> io::Result<File> {
-        mode.open_file(&self.directory, &format_path(segment))
+    pub fn open_file(&self, segment: Segment, class: CacheClass, mode: IoMode) -> io::Result<File> {
+        mode.open_file(&self.directory, &format_path(segment, class))
     }
 
     pub fn write_segment(&self, content: &VerifiedSegment, class: CacheClass) -> io::Result<()> {
         let segment = content.get_segment();
-        let result = (self.write_file(content)).and_then(|()| self.measure_capacity(segment));
+        let result =
+            (self.write_file(content, class)).and_then(|()| self.measure_capacity(segment));
         self.has_failed.store(result.is_err(), Relaxed);
         match result {
             Ok(capacity) => self.insert_segment(segment, class, capacity),
@@ -177,10 +190,10 @@ impl CacheDisk {
         Ok(capacity.min(self.config.size))
     }
 
-    fn write_file(&self, content: &VerifiedSegment) -> io::Result<()> {
+    fn write_file(&self, content: &VerifiedSegment, class: CacheClass) -> io::Result<()> {
         let segment = content.get_segment();
         let (path, flags) = (
-            format_path(segment),
+            format_path(segment, class),
             OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC,
         );
         let create_file = || openat(&self.directory, &path, flags, Mode::from_raw_mode(0o666));
@@ -227,7 +240,13 @@ impl CacheDisk {
     pub fn remove_segment(&self, segment: Segment) -> io::Result<()> {
         self.owned.remove(&segment);
         self.copies.remove(&segment);
-        let result = unlinkat(&self.directory, format_path(segment), AtFlags::empty());
-        ignore_not_found(result.map_err(io::Error::from))
+        CLASS_SUFFIXES.iter().try_for_each(|(class, _)| {
+            let result = unlinkat(
+                &self.directory,
+                format_path(segment, *class),
+                AtFlags::empty(),
+            );
+            ignore_not_found(result.map_err(io::Error::from))
+        })
     }
 }

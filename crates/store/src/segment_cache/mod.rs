@@ -99,8 +99,9 @@ impl SegmentCache {
         mode: IoMode,
         read: impl FnOnce(&BlobFile) -> Result<T, ReadError>,
     ) -> Option<T> {
-        let disk = self.disks.iter().find(|disk| disk.record_hit(segment))?;
-        let result = (disk.open_file(segment, mode))
+        let (disk, class) =
+            (self.disks.iter()).find_map(|disk| Some((disk, disk.record_hit(segment)?)))?;
+        let result = (disk.open_file(segment, class, mode))
             .map_err(|error| ReadError::from_io(segment.blob, error))
             .and_then(|file| read(&BlobFile::from_cached_segment(file, segment)));
         match (&result, mode) {

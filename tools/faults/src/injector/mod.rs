@@ -194,8 +194,11 @@ impl<'a, 'w> Injector<'a, 'w> {
 
     fn rehearse_on_bucket(&self) -> Result<()> {
         let origins = &self.machines.cluster.origins;
-        let spare = (self.stopped_indexes.iter().find_map(|index| origins.get(*index)))
-            .context("rehearse-on-bucket needs at most 7 origins")?;
+        let spare = (self
+            .stopped_indexes
+            .iter()
+            .find_map(|index| origins.get(*index)))
+        .context("rehearse-on-bucket needs at most 7 origins")?;
         // Several rounds of collection would run in this time.
         (self.machines).rehearse_restore(spare, || std::thread::sleep(LONG_FAULT_DURATION))
     }

@@ -21,7 +21,10 @@ pub struct BucketServer {
 impl BucketServer {
     /// It ends with `group`.
     pub fn start(group: &ProcessGroup) -> Result<Self> {
-        let (port_path, secret_path) = (group.directory.join("bucket-port"), group.directory.join("bucket.key"));
+        let (port_path, secret_path) = (
+            group.directory.join("bucket-port"),
+            group.directory.join("bucket.key"),
+        );
         let mut command = Command::new("python3");
         command
             .args(["-m", "regressions.support.bucket"])
@@ -30,7 +33,9 @@ impl BucketServer {
             .env("TMPDIR", &group.directory);
         let process = group.spawn(&mut command, "bucket")?;
         let read_port = || fs::read_to_string(&port_path).ok()?.parse::<u16>().ok();
-        wait_until("the S3 server runs", || read_port().is_some() || !process.is_running())?;
+        wait_until("the S3 server runs", || {
+            read_port().is_some() || !process.is_running()
+        })?;
         let port = read_port().with_context(|| group.read_logs(40))?;
         Ok(Self {
             address: (Ipv4Addr::LOCALHOST, port).into(),
@@ -44,7 +49,10 @@ impl BucketServer {
             "store.url=s3://mirror/site".into(),
             format!("store.endpoint=http://{}", self.address),
             "store.access_key_id=test-key".into(),
-            format!("store.secret_access_key_file={}", self.secret_path.display()),
+            format!(
+                "store.secret_access_key_file={}",
+                self.secret_path.display()
+            ),
             "store.cache_size=32MiB".into(),
             "store.deletion_delay=0s".into(),
         ]
@@ -66,7 +74,10 @@ impl Machines {
             let mut config: toml::Table = fs::read_to_string(source)?.parse()?;
             let entry = toml::Table::from_iter([
                 ("name".into(), spare.name.clone().into()),
-                ("address".into(), spare.read_config()?["link_address"].clone()),
+                (
+                    "address".into(),
+                    spare.read_config()?["link_address"].clone(),
+                ),
             ]);
             config.insert("origins".into(), vec![entry].into());
             config.insert(key.into(), value);
@@ -79,20 +90,38 @@ impl Machines {
             anyhow::Ok(path)
         };
         let data_directory = get_path("data").display().to_string().into();
-        let origin_config = write_config(&spare.config, "rehearsal.toml", "data_directory", data_directory)?;
-        let admin_config = write_config(&self.cluster.admin_config, "rehearsal.toml", "rehearsal", true.into())?;
+        let origin_config = write_config(
+            &spare.config,
+            "rehearsal.toml",
+            "data_directory",
+            data_directory,
+        )?;
+        let admin_config = write_config(
+            &self.cluster.admin_config,
+            "rehearsal.toml",
+            "rehearsal",
+            true.into(),
+        )?;
         let create_command = |arguments: &str, config: &Path| {
             let mut command = Command::new(&self.cluster.binary);
-            command.args(arguments.split(' ')).arg("--config").arg(config);
+            command
+                .args(arguments.split(' '))
+                .arg("--config")
+                .arg(config);
             command
         };
-        (create_command("backup --catalog-only", &self.cluster.admin_config).arg(get_path("backup"))).run_checked()?;
-        (create_command("restore --rehearsal", &origin_config).arg(get_path("backup"))).run_checked()?;
+        (create_command("backup --catalog-only", &self.cluster.admin_config)
+            .arg(get_path("backup")))
+        .run_checked()?;
+        (create_command("restore --rehearsal", &origin_config).arg(get_path("backup")))
+            .run_checked()?;
         spare.start_command(&mut create_command("origin", &origin_config))?;
         spare.wait_until_ready()?;
         fs::create_dir(get_path("tree"))?;
         fs::write(get_path("tree/rehearsal"), "rehearsal")?;
-        (create_command("publish --delete --max-delete 1000000", &admin_config).arg(get_path("tree"))).run_checked()?;
+        (create_command("publish --delete --max-delete 1000000", &admin_config)
+            .arg(get_path("tree")))
+        .run_checked()?;
         wait();
         spare.kill()
     }

@@ -93,7 +93,8 @@ impl Machines {
         binary: &Path,
         log_directory: &Path,
     ) -> Result<Self> {
-        let (origin_count, edge_count, has_regions) = (shape.origins, shape.edges + 1, shape.regions);
+        let (origin_count, edge_count, has_regions) =
+            (shape.origins, shape.edges + 1, shape.regions);
         let previous_binary = shape.previous_binary.as_deref();
         // The dynamic loader ignores a missing library.
         let year = create_faketime_command(Path::new("date"))

@@ -140,6 +140,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
             edge_statistics,
         };
         Reply {
+            bucket: None,
             edge_conditions: Default::default(),
             latest_requests: None,
             disk_fault: None,

@@ -1,7 +1,7 @@
 //! Checks that the nodes agree on which cluster is the site.
 
 use futures::future::join_all;
-use splitkey_admin_api::{problems::ProblemKind, status::SiteStatus};
+use splitkey_admin_api::{bucket::StorePhase, problems::ProblemKind, status::SiteStatus};
 use splitkey_link::{
     Endpoint,
     cluster_follower::{
@@ -67,10 +67,27 @@ pub fn check_status(findings: &mut Findings, status: &SiteStatus) {
     for problem in &status.problems {
         if matches!(
             problem.kind,
-            ProblemKind::ClusterRefused | ProblemKind::OtherCluster
+            ProblemKind::ClusterRefused
+                | ProblemKind::OtherCluster
+                | ProblemKind::BucketFailing
+                | ProblemKind::DamagedObjects
         ) {
             let message = format!("{}. {}", problem.message, problem.action);
             findings.report(Severity::Failure, &problem.subject, message);
+        }
+    }
+    for (name, report) in &status.store.origins {
+        if let Some(report) = report.as_ref().filter(|report| report.error.is_none())
+            && let Some(url) = &report.url
+        {
+            let (severity, message) = match report.phase {
+                StorePhase::Local => (
+                    Severity::Warning,
+                    format!("{url} is not in use; see `splitkey store move`"),
+                ),
+                _ => (Severity::Ok, format!("reads {url}")),
+            };
+            findings.report(severity, &format!("bucket of {name}"), message);
         }
     }
 }

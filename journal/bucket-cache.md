@@ -1,0 +1,32 @@
+# The origins' cache of the bucket
+
+## Problem
+
+With [a bucket](bucket.md), a miss is normal. It must cost one request, a hit must cost what a local blob does, and the disks of nearby origins should add up.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Cache whole blobs in the blob store | Not built: one range of an image would fetch gigabytes, and each write is synced |
+| The edge's disk cache | Not built: it trusts a 64-bit checksum after the first verification, and an origin tags only what BLAKE3 has verified |
+| **A file for each segment, behind the store's read path** | Chosen. Every caller gets it, also the reads that do not block. A takedown is an `unlink`, and two processes can share the directory. It costs an inode for each small file |
+
+Eviction is `quick_cache`'s, which keeps what has been read twice. There are two indexes, so that copies of other origins' segments go first.
+
+An origin asks only an origin with a higher rendezvous score, so requests cannot form a cycle even while views differ. Fetches of owned segments
+have permits of their own: with shared ones, two origins could each spend all of theirs waiting for the other.
+
+## Failures
+
+The lookup before a response fetches its first segment, so a fault gives 503 instead of 200 and a reset. The bucket counts as failing when no read has
+been answered for 2 s, whatever the cause; a count of errors would miss a hang, and a cancelled request. Probes of the marker then decide. While it fails,
+a response starts only if the region has cached its whole range. Responses that have started keep retrying, since a short outage should not cut them.
+
+## Measurements
+
+`scripts/benchmark-bucket`; docs/object-storage.md has the current figures.
+
+| Change | Bytes from the bucket per distinct byte, with three caches 85% full and four restarts |
+|---|---|
+| First version: after a restart every file counted as owned, and copies had at least 10% | 1.69 |
