@@ -14,7 +14,7 @@ same segment. An *absent* blob was refused, and `export` and `backup` stored it 
 | Send the request to another origin | Impossible: the TLS session is at this one |
 | One reader behind the blob store | Chosen |
 
-`RemoteReader` takes any `RemoteSource`; the peers are the only one so far. A source can return only a `VerifiedSegment`, whose one
+`RemoteReader` takes any `RemoteSource`; that is the peers, or [the bucket](bucket-cache.md). A source can return only a `VerifiedSegment`, whose one
 constructor checks the hash, so it can try another copy after a bad one and no caller sees unverified bytes.
 
 | Rule | Why |
@@ -32,8 +32,8 @@ The cache library's own single flight was not used: after a failure, each waiter
 **Pins are local**, so the peers could collect a file in the middle of a response. An origin now names to them the pinned and leased
 blobs that it lacks. Each request replaces the previous one, so a takedown waits no longer than the response; a review had pointed
 out that a fixed duration would delay it. Each deletion also asks for them ([H173](bugs/h173-peers-miss-hold.md)). Limits: a hold lasts 15 s
-without contact, and is ignored by 0.4.0 peers. Retention covers both, except after a takedown. Remote reads are outside the
-uplink budget, as repair is ([B120](bugs/b120-remote-reads-exceed-uplink-cap.md)).
+without contact, and is ignored by 0.4.0 peers. Retention covers both, except after a takedown. Remote reads count toward the
+sender's uplink cap, unlike repair ([B120](bugs/b120-remote-reads-exceed-uplink-cap.md)).
 
 ## Measurements
 

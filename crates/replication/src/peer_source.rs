@@ -146,6 +146,10 @@ impl RemoteSource for PeerSource {
         self.replicator.0.bucket.get_source_role()
     }
 
+    fn is_metered(&self) -> bool {
+        self.replicator.0.bucket.is_only_store()
+    }
+
     fn get_cache_class(&self, segment: Segment) -> Option<CacheClass> {
         self.replicator.get_cache_class(segment)
     }

@@ -16,7 +16,7 @@ from regressions.support.consensus import ConsensusCluster
 CAP_MEGABITS = 20
 
 
-@pytest.mark.bug("B120", xfail=True, strict=False)
+@pytest.mark.bug("B120")
 def test_remote_reads_exceed_uplink_cap():
     content = create_content("image", 60 * MIB)
     with ConsensusCluster(3, 1, origin_settings=(f"admission.uplink_megabits_per_second={CAP_MEGABITS}",)) as cluster:
@@ -31,4 +31,5 @@ def test_remote_reads_exceed_uplink_cap():
             require_condition(status == 503 or body == content[offset : offset + 10], f"a range got status {status}")
         megabits = cluster.sum_metrics(origin, "origin_remote_read_bytes_total") * 8 / 1e6
         seconds = time.monotonic() - started_at
+        assert megabits <= 30 * 8 * 256 * 1024 / 1e6, f"30 short ranges took {megabits:.0f} Mbit"
         assert megabits <= len(peers) * CAP_MEGABITS * (seconds + 1), f"{megabits:.0f} Mbit in {seconds:.1f} s"

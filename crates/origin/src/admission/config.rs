@@ -27,6 +27,9 @@ pub struct AdmissionConfig {
     /// Unused allowance that can accumulate. One client prefix may use 4/9 of it.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub passthrough_burst: ByteSize,
+    /// Bytes per second with which responses may start that this origin's cache of the bucket lacks.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
+    pub bucket_read_rate: ByteSize,
 }
 
 impl Default for AdmissionConfig {
@@ -40,6 +43,7 @@ impl Default for AdmissionConfig {
             passthrough_percent: 3,
             passthrough_base_rate: ByteSize::mib(1),
             passthrough_burst: ByteSize::gib(6),
+            bucket_read_rate: ByteSize::gib(1),
         }
     }
 }

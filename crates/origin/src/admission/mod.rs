@@ -3,6 +3,7 @@
 //! - The [`Controller`] finds no queue that would delay it for too long.
 //! - Its cost fits the shares of its client prefix and of its edge in the origin's budgets.
 
+mod bucket_reads;
 mod budget;
 mod catalog_reads;
 mod client;
@@ -30,16 +31,8 @@ use splitkey_admin_api::report::EdgeStatistics;
 use splitkey_link::{fill::WriteLimiter, frame::ClientPrefix};
 
 pub use self::config::AdmissionConfig;
-use self::{
-    budget::{Budget, Usage},
-    client::PrefixTable,
-    cold::{COLD_CONTENT_SECONDS, ColdClients},
-    edge::EdgeAccount,
-    handover::Predecessors,
-    passthrough::OpenBodies,
-    uplink::Uplink,
-};
 pub(crate) use self::{
+    bucket_reads::estimate_read_cost,
     catalog_reads::CatalogReadPermit,
     client::{ClientShare, ConnectionPermit, Reservation},
     cold::{ColdBody, ColdPermit},
@@ -50,6 +43,15 @@ pub(crate) use self::{
     passthrough::BodyPermit,
     tag_demand::{LinkCommitment, TagDemand},
     uplink::MIN_GRANT_LENGTH,
+};
+use self::{
+    budget::{Budget, Usage},
+    client::PrefixTable,
+    cold::{COLD_CONTENT_SECONDS, ColdClients},
+    edge::EdgeAccount,
+    handover::Predecessors,
+    passthrough::OpenBodies,
+    uplink::Uplink,
 };
 use crate::metrics::{SentKind, count_sent_bytes};
 
@@ -79,10 +81,11 @@ pub enum Refusal {
     DigestPending,
     CatalogReads,
     CatalogUnavailable,
+    BucketReads,
 }
 
 impl Refusal {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Uplink,
         Self::Handshakes,
         Self::Connections,
@@ -94,6 +97,7 @@ impl Refusal {
         Self::DigestPending,
         Self::CatalogReads,
         Self::CatalogUnavailable,
+        Self::BucketReads,
     ];
 
     /// The `reason` label of the metric, which the 503 body repeats.
@@ -110,6 +114,7 @@ impl Refusal {
             Self::DigestPending => "digest_pending",
             Self::CatalogReads => "catalog_reads",
             Self::CatalogUnavailable => "catalog_unavailable",
+            Self::BucketReads => "bucket_reads",
         }
     }
 }
@@ -129,6 +134,7 @@ pub(crate) enum Resource {
     /// The fill that admitted responses will cause. Without an uplink cap it is empty, and they cost nothing.
     ColdContent,
     CatalogReads,
+    BucketReads,
     Passthrough,
 }
 
@@ -200,6 +206,7 @@ impl Admission {
         let uplink_rate = f64::from(config.uplink_megabits_per_second) * 1e6 / 8.0;
         let uplink = (uplink_rate > 0.0).then(|| Uplink::new(uplink_rate));
         let handshake_rate = f64::from(config.handshakes_per_second);
+        let bucket_rate = config.bucket_read_rate.0 as f64;
         let memory = config.connection_memory.0 as f64;
         let tag_memory = config.outage_reserve_memory.0 as f64;
         let resources = [
@@ -214,6 +221,7 @@ impl Admission {
             Budget::new(tag_memory, tag_memory / OUTAGE_RESERVE_REFILL_SECONDS),
             Budget::new(uplink_rate * COLD_CONTENT_SECONDS, 0.0),
             Budget::new(catalog_reads::MAX_CATALOG_READ_COUNT, 0.0),
+            Budget::new(bucket_rate * bucket_reads::BURST_SECONDS, bucket_rate),
             Budget::new(
                 config.passthrough_burst.0 as f64,
                 config.passthrough_base_rate.0 as f64,

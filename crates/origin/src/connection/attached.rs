@@ -212,6 +212,8 @@ impl Attached {
             }
             Phase::AwaitingLookup => Ok(WorkerAction::LookUpBlobs(vec![LookupRequest {
                 blob: self.descriptor.get_descriptor().get_blob(),
+                // The download has started, so it may wait for a bucket.
+                range: 0..0,
                 needs_content: false,
                 allows_remote_content: false,
             }])),

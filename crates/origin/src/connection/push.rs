@@ -1,6 +1,6 @@
 //! Sends a small blob ahead of its tags when no edge has it (journal/push.md).
 
-use std::time::Instant;
+use std::{ops::Range, time::Instant};
 
 use bytes::Bytes;
 use splitkey_catalog::{FreshState, read_cached};
@@ -10,6 +10,7 @@ use splitkey_store::{BlobRef, RendezvousSeed};
 
 use super::{Context, Environment, Peer};
 use crate::{
+    admission::{ClientShare, estimate_read_cost},
     fill::is_pushable,
     metrics::{METRICS, SentKind},
 };
@@ -21,9 +22,11 @@ const MAX_PIPELINED_LOOKUPS: usize = 16;
 /// A worker names a blob's holder in this many responses. Later ones are mostly hits at their edge.
 pub(super) const MAX_HOLDER_FRAME_COUNT: u8 = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct LookupRequest {
     pub blob: BlobRef,
+    /// What the response reads. A cache of the bucket may have only a part of the blob.
+    pub range: Range<u64>,
     pub needs_content: bool,
     /// The response cannot start without the content, so a copy of another origin is read too.
     pub allows_remote_content: bool,
@@ -43,6 +46,7 @@ pub(super) fn add_pipelined_lookups(
     lookups: &mut Vec<LookupRequest>,
     mut input: &[u8],
     state: &FreshState,
+    client: &ClientShare,
     context: &mut Context,
 ) {
     let mut total_size: u64 = lookups.iter().map(|lookup| lookup.blob.size).sum();
@@ -63,8 +67,13 @@ pub(super) fn add_pipelined_lookups(
             && body.get_length() >= blob.size
             && context.peer.may_push(blob, context.environment)
         {
+            let read_cost = estimate_read_cost(&context.environment.store, blob, 0..blob.size);
+            if client.admit_bucket_read(read_cost, context.now).is_err() {
+                return;
+            }
             lookups.push(LookupRequest {
                 blob,
+                range: 0..blob.size,
                 needs_content: true,
                 allows_remote_content: false,
             });

@@ -13,7 +13,7 @@ use splitkey_link::{
     digest::{BODY_HEADER, Part},
     fill::is_bulk,
 };
-use splitkey_store::{BlobRef, Segment};
+use splitkey_store::{BlobRef, SEGMENT_SIZE, Segment, SourceRole};
 use splitkey_tagging::{INLINE_LIMIT, LONG_DOWNLOAD_LENGTH, Source};
 use splitkey_tls::Mode;
 
@@ -26,7 +26,7 @@ use super::{
     unread::{HEAD_COST, SMALL_LISTING_LENGTH, estimate_cost},
 };
 use crate::{
-    admission::{BodyPermit, ColdBody, Queue, Refusal, Stage, Work},
+    admission::{BodyPermit, ColdBody, Queue, Refusal, Stage, Work, estimate_read_cost},
     lease::needs_saved_lease,
     traffic::RequestedContent,
 };
@@ -160,9 +160,9 @@ impl Established {
                 StartResult::Waiting(phase) => self.phase = phase,
                 StartResult::NeedsLookup(lookup) => {
                     let (mut requests, state) = (vec![lookup], state.clone());
-                    if lookup.needs_content {
+                    if requests[0].needs_content {
                         let rest = &input[request_end..covered_length];
-                        add_pipelined_lookups(&mut requests, rest, &state, context);
+                        add_pipelined_lookups(&mut requests, rest, &state, &self.client, context);
                     }
                     self.phase = Phase::AwaitingLookup {
                         requests,
@@ -357,7 +357,12 @@ impl Established {
         // A probe that times out counts against its edge.
         let is_probe = (request.probe_token)
             .is_some_and(|token| context.environment.evidence.is_probe_token(token));
-        if !is_probe && !context.has_elapsed(deferred_since, get_deferral_timeout(refusal)) {
+        // A lookup has already waited for the bucket, and no repair is on its way.
+        let is_final = refusal == Refusal::BlobUnavailable && context.environment.store.is_cache();
+        if !is_probe
+            && !is_final
+            && !context.has_elapsed(deferred_since, get_deferral_timeout(refusal))
+        {
             return StartResult::Waiting(Phase::Deferred);
         }
         // Refusing the client's next connection takes a twentieth of the bytes of a 503.
@@ -487,22 +492,42 @@ impl Established {
         if is_long_download {
             peer.commitment.check_download(source)?;
         }
-        if let Some(blob) = blob.filter(|_| is_unknown) {
+        let lookup = lookups.iter().find(|lookup| Some(lookup.blob) == blob);
+        if let (Some(blob), None) = (blob, lookup) {
+            let store = &environment.store;
+            // A hot blob is in the memory of the taggers, whatever the disk has evicted.
+            let is_exempt = cold_body.is_none() && blob.size <= SEGMENT_SIZE;
+            let read_cost = if is_exempt {
+                0
+            } else {
+                estimate_read_cost(store, blob, range.clone())
+            };
+            let needs_failing_bucket = store.get_source_role() == SourceRole::FailingPrimary
+                && !store.is_range_cached(blob, range.clone());
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
-            match lookups.iter().find(|lookup| lookup.blob == blob) {
-                None => {
-                    let needs_content = mode == Mode::Split
-                        && length >= blob.size
-                        && peer.may_push(blob, environment);
-                    return Err(AdmissionError::NeedsLookup(LookupRequest {
-                        blob,
-                        needs_content,
-                        allows_remote_content: false,
-                    }));
-                }
-                Some(lookup) if !lookup.is_present => return Err(Refusal::BlobUnavailable.into()),
-                Some(lookup) if !is_sent_by_origin => peer.offer_blob(lookup, environment, *now),
-                Some(_) => {}
+            if is_unknown || read_cost > 0 || needs_failing_bucket {
+                self.client.admit_bucket_read(read_cost, *now)?;
+                let needs_content = is_unknown
+                    && mode == Mode::Split
+                    && length >= blob.size
+                    && peer.may_push(blob, environment);
+                return Err(AdmissionError::NeedsLookup(LookupRequest {
+                    blob,
+                    range,
+                    needs_content,
+                    allows_remote_content: false,
+                }));
+            }
+        }
+        if lookup.is_some_and(|lookup| {
+            !lookup.is_present && (is_unknown || environment.store.is_cache())
+        }) {
+            return Err(Refusal::BlobUnavailable.into());
+        }
+        if let Some(lookup) = lookup.filter(|_| is_unknown) {
+            let blob = lookup.blob;
+            if !is_sent_by_origin {
+                peer.offer_blob(lookup, environment, *now);
             }
             if mode == Mode::Split && length >= blob.size {
                 peer.send_fill_hint(blob);
@@ -675,6 +700,7 @@ fn add_manifest_type(
         None => {
             let request = LookupRequest {
                 blob,
+                range: 0..blob.size,
                 needs_content: true,
                 allows_remote_content: true,
             };

@@ -32,7 +32,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 pub use self::{gateways::EdgeDistances, prefetch::prefetch, sent::SentBlobs};
 pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
 use crate::{
-    admission::{Admission, EdgeShare},
+    admission::{Admission, EdgeShare, estimate_read_cost},
     metrics::{SentKind, count_sent_bytes},
 };
 
@@ -221,7 +221,12 @@ impl Transfer {
         let permits = self.permit.lock().take()?.semaphore().clone();
         let remote_read_permits = &self.edge.remote_read_permits[usize::from(self.unit.is_bulk())];
         let _remote_read_permit = remote_read_permits.acquire().await;
-        let content = (reader.read_range(self.unit.segment().blob, self.unit.range())).await?;
+        let (store, blob) = (&self.server.store, self.unit.segment().blob);
+        if !store.is_pinned(blob) {
+            let read_cost = estimate_read_cost(store, blob, self.unit.range());
+            self.edge.share.acquire_bucket_read(read_cost).await;
+        }
+        let content = (reader.read_range(blob, self.unit.range())).await?;
         let permit = permits.acquire_owned().await.ok();
         *self.permit.lock() = permit;
         Some(content)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use splitkey_store::{BlobRef, BlobStore, RemoteReader, Segment};
+use splitkey_store::{BlobRef, BlobStore, RemoteReader, Segment, SourceRole};
 use splitkey_tagging::Tagging;
 
 use super::engine::ConnectionKey;
@@ -16,7 +16,9 @@ use crate::connection::{Lookup, LookupRequest};
 const MAX_LOADING_CONNECTIONS: usize = 64;
 
 /// Includes the wait behind other queries, so that their queue is bounded. The blobs then count as absent.
-const REMOTE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+const PEER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// For a bucket that answers, behind a long queue. One that fails ends the lookup sooner.
+const BUCKET_LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The connections that wait for a lookup.
 #[must_use]
@@ -36,27 +38,33 @@ pub struct RemoteLookup {
     reader: RemoteReader,
     key: ConnectionKey,
     results: Vec<Lookup>,
-    /// The blob whose content is to be read if the disk did not give it.
-    content_blob: Option<BlobRef>,
+    /// Each with what the disk has given.
+    pending: Vec<(LookupRequest, Lookup)>,
 }
 
 impl RemoteLookup {
     pub async fn run(mut self) -> LookupResults {
-        let (reader, content_blob) = (&self.reader, self.content_blob);
-        let queries = Vec::from_iter(self.results.iter_mut().map(|lookup| async move {
-            let blob = lookup.blob;
-            lookup.is_present = lookup.is_present || reader.prepare_read(blob, 0..blob.size).await;
-            if lookup.is_present && lacks_content(lookup, content_blob) {
+        let reader = &self.reader;
+        let queries = Vec::from_iter(self.pending.iter_mut().map(|(request, lookup)| async move {
+            let (blob, range) = (request.blob, request.range.clone());
+            lookup.is_present = lookup.is_present || reader.prepare_read(blob, range).await;
+            if lookup.is_present && lacks_content(request, lookup) {
                 lookup.content = read_remote_blob(reader, blob).await;
             }
         }));
-        let _ = tokio::time::timeout(REMOTE_LOOKUP_TIMEOUT, join_all(queries)).await;
+        let timeout = match reader.get_source_role() {
+            SourceRole::Fallback => PEER_LOOKUP_TIMEOUT,
+            SourceRole::Primary | SourceRole::FailingPrimary => BUCKET_LOOKUP_TIMEOUT,
+        };
+        let _ = tokio::time::timeout(timeout, join_all(queries)).await;
+        self.results
+            .extend(self.pending.into_iter().map(|(_, lookup)| lookup));
         LookupResults(vec![(self.key, self.results)])
     }
 }
 
-fn lacks_content(lookup: &Lookup, content_blob: Option<BlobRef>) -> bool {
-    content_blob == Some(lookup.blob) && lookup.content.is_none()
+fn lacks_content(request: &LookupRequest, lookup: &Lookup) -> bool {
+    request.needs_content && request.allows_remote_content && lookup.content.is_none()
 }
 
 async fn read_remote_blob(reader: &RemoteReader, blob: BlobRef) -> Option<Bytes> {
@@ -76,6 +84,7 @@ impl LookupBatch {
             requests.retain_mut(
                 |LookupRequest {
                      blob,
+                     range,
                      needs_content,
                      ..
                  }| {
@@ -84,7 +93,7 @@ impl LookupBatch {
                         needs_content.then(|| self.tagging.get_cache().try_load_blob(*blob));
                     let is_present = (content.as_ref()).map_or_else(
                         || {
-                            self.store.is_range_cached(*blob, 0..blob.size)
+                            self.store.is_range_cached(*blob, range.clone())
                                 || self.store.is_known_present(*blob)
                         },
                         Option::is_some,
@@ -108,45 +117,48 @@ impl LookupBatch {
     /// Blocks on the file system, and reports the missing blobs for repair. Their connections are returned
     /// separately, so that no other waits for the network.
     pub fn run(self) -> (LookupResults, Vec<RemoteLookup>) {
-        let run_lookup = |LookupRequest {
-                              blob,
-                              needs_content,
-                              ..
-                          }| {
-            let content = needs_content.then(|| self.tagging.get_cache().load_blob(blob).ok());
+        let run_lookup = |mut request: LookupRequest| {
+            let blob = request.blob;
+            // From a bucket, the check of presence reads a small blob anyway.
+            request.allows_remote_content |= self.store.is_cache();
+            let content =
+                (request.needs_content).then(|| self.tagging.get_cache().load_blob(blob).ok());
             let content = content.flatten();
-            let is_present = content.is_some() || self.store.contains(blob);
+            let is_present = content.is_some()
+                || self.store.is_range_cached(blob, request.range.clone())
+                || self.store.contains(blob);
             if !is_present && !self.store.is_cache() {
                 self.store.report_damage(blob);
             }
-            Lookup {
-                blob,
-                is_present,
-                content,
-            }
+            (
+                request,
+                Lookup {
+                    blob,
+                    is_present,
+                    content,
+                },
+            )
         };
         let (mut finished, mut remote_lookups) = (Vec::new(), Vec::new());
         for (key, requests, mut results) in self.lookups {
-            let content_blob = (requests.iter())
-                .find(|request| {
-                    request.needs_content
-                        && (request.allows_remote_content || self.store.is_cache())
-                })
-                .map(|request| request.blob);
-            results.extend(requests.into_iter().map(run_lookup));
-            let is_incomplete =
-                |lookup: &Lookup| !lookup.is_present || lacks_content(lookup, content_blob);
+            let pending = Vec::from_iter(requests.into_iter().map(run_lookup));
+            let is_incomplete = |(request, lookup): &(_, Lookup)| {
+                !lookup.is_present || lacks_content(request, lookup)
+            };
             match self.store.get_remote_reader() {
-                Some(reader) if results.iter().any(is_incomplete) => {
+                Some(reader) if pending.iter().any(is_incomplete) => {
                     let reader = reader.clone();
                     remote_lookups.push(RemoteLookup {
                         reader,
                         key,
                         results,
-                        content_blob,
+                        pending,
                     });
                 }
-                _ => finished.push((key, results)),
+                _ => {
+                    results.extend(pending.into_iter().map(|(_, lookup)| lookup));
+                    finished.push((key, results))
+                }
             }
         }
         (LookupResults(finished), remote_lookups)

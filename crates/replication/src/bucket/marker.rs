@@ -103,11 +103,15 @@ pub(super) async fn follow_source_role(replicator: Replicator) {
     loop {
         replicator.wait_for_state(is_bucket_in_use).await;
         store.is_in_use.store(true, Relaxed);
-        while is_bucket_in_use(&replicator.get_applied_state()) {
+        while let phase = replicator.get_applied_state().get_store_phase()
+            && phase != StorePhase::Local
+        {
+            (store.is_only_store).store(phase == StorePhase::Bucket, Relaxed);
             let is_failing = store.bucket.as_ref().is_none_or(Bucket::is_failing);
             store.is_failing.store(is_failing, Relaxed);
             sleep(TICK_INTERVAL).await;
         }
+        store.is_only_store.store(false, Relaxed);
         store.is_in_use.store(false, Relaxed);
     }
 }

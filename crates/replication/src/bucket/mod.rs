@@ -43,8 +43,9 @@ pub struct BucketStore {
     bucket: Option<Bucket>,
     /// Until the blob store takes it.
     pub(super) cache: Option<SegmentCache>,
-    /// These two follow the catalog and the bucket with a short delay, and cost a read no lock.
+    /// These three follow the catalog and the bucket with a short delay, and cost a read no lock.
     is_in_use: AtomicBool,
+    is_only_store: AtomicBool,
     is_failing: AtomicBool,
     marker_check: Mutex<Option<MarkerCheck>>,
     owners: Owners,
@@ -76,6 +77,7 @@ impl BucketStore {
             bucket,
             cache,
             is_in_use: false.into(),
+            is_only_store: false.into(),
             is_failing: false.into(),
             marker_check: Mutex::default(),
             owners: Owners::new(region),
@@ -92,6 +94,10 @@ impl BucketStore {
             (true, false) => SourceRole::Primary,
             (true, true) => SourceRole::FailingPrimary,
         }
+    }
+
+    pub(super) fn is_only_store(&self) -> bool {
+        self.is_only_store.load(Relaxed)
     }
 
     fn get_bucket(&self) -> anyhow::Result<&Bucket> {

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, ops::Range, pin::pin, time::Duration};
 
 use futures::future::{join_all, select_ok};
 use splitkey_bucket::{Bucket, BucketError};
-use splitkey_catalog::state::{BlobLocation, StorePhase};
+use splitkey_catalog::{
+    ReadError, catch_read_error, read_cached,
+    state::{BlobLocation, StorePhase},
+};
 use splitkey_link::{Endpoint, rpc};
 use splitkey_store::{BlobRef, CacheClass, Segment, SourceRole, VerifiedSegment};
 use tokio::time::{sleep, timeout};
@@ -116,13 +119,21 @@ impl Replicator {
     /// A response may still read a replaced file that a move has left on the origins' disks.
     pub(crate) async fn is_only_in_bucket(&self, blob: BlobRef) -> bool {
         self.get_applied_state().get_store_phase() == StorePhase::Bucket
-            && self.find_location(blob).await.is_some()
+            && !matches!(self.find_location(blob).await, Ok(None))
     }
 
-    async fn find_location(&self, blob: BlobRef) -> Option<BlobLocation> {
+    /// An unreadable page must fail the fetch instead of unwinding through all that wait for it.
+    async fn find_location(&self, blob: BlobRef) -> Result<Option<BlobLocation>, ReadError> {
         let state = self.get_applied_state();
-        self.run_blocking(move |_| state.get_bucket().get_location(blob))
-            .await
+        match read_cached(|| state.get_bucket().get_location(blob)) {
+            Ok(location) => Ok(location),
+            Err(_) => {
+                (self.run_blocking(move |_| {
+                    catch_read_error(|| state.get_bucket().get_location(blob))
+                }))
+                .await
+            }
+        }
     }
 
     async fn fetch_from_bucket(&self, segment: Segment) -> Option<VerifiedSegment> {
@@ -131,7 +142,7 @@ impl Replicator {
             // The location at which the previous attempt, before a barrier, found no intact copy.
             let mut failed_location = None;
             loop {
-                let location = self.find_location(segment.blob).await;
+                let location = self.find_location(segment.blob).await.ok()?;
                 match location {
                     Some(location) => match read_with_hedge(bucket, segment, location).await {
                         Ok(content) => return Some(content),

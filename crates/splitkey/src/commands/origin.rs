@@ -56,6 +56,11 @@ impl ConfigFile for OriginConfig {
             admission.handshakes_per_second,
             2,
         )?;
+        validate_limit(
+            "admission.bucket_read_rate",
+            admission.bucket_read_rate,
+            ByteSize::mib(1),
+        )?;
         validate_limit("admission.max_connections", admission.max_connections, 2)?;
         validate_limit("publishing.max_generations", publishing.max_generations, 1)?;
         validate_limit(

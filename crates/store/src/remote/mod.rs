@@ -36,6 +36,7 @@ const ENTRY_OVERHEAD: u64 = 512;
 const MAX_ANSWER_COUNT: usize = 4096;
 /// A request for an absent blob asks again every few milliseconds until its timeout.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(100);
+const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A range within one segment.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -136,6 +137,11 @@ impl RemoteReader {
         self.0.source.get_role()
     }
 
+    /// See [`RemoteSource::is_metered`].
+    pub fn is_metered(&self) -> bool {
+        self.0.source.is_metered()
+    }
+
     pub fn get_disk_cache(&self) -> Option<&SegmentCache> {
         self.0.disk_cache.as_ref()
     }
@@ -157,9 +163,23 @@ impl RemoteReader {
             }
             SourceRole::Primary | SourceRole::FailingPrimary => {}
         }
-        match Segment::list_overlapping(blob, range).next() {
-            Some(first) if !self.is_cached(first) => self.read_segment(first).await.is_some(),
-            _ => true,
+        let first = Segment::list_overlapping(blob, range.clone()).next();
+        let Some(first) = first.filter(|first| !self.is_cached(*first)) else {
+            return true;
+        };
+        let wait_for_failure = async {
+            loop {
+                tokio::time::sleep(FAILURE_CHECK_INTERVAL).await;
+                if self.get_source_role() == SourceRole::FailingPrimary
+                    && !self.query_source(blob, range.clone()).await
+                {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            content = self.read_segment(first) => content.is_some(),
+            () = wait_for_failure => false,
         }
     }
 

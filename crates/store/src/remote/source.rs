@@ -44,6 +44,11 @@ pub trait RemoteSource: Send + Sync + 'static {
         SourceRole::Fallback
     }
 
+    /// Tells whether the store has no copies of its own, so that each miss of its cache is a paid request.
+    fn is_metered(&self) -> bool {
+        false
+    }
+
     /// Returns `None` if `segment` must not be written to the disk cache.
     fn get_cache_class(&self, _segment: Segment) -> Option<CacheClass> {
         None
