@@ -39,7 +39,7 @@ def test_replaced_content_is_deleted_after_its_last_reader_and_packs_are_compact
 def test_delayed_deletion_spares_content_that_is_published_again():
     files = {"package": create_content("package", MIB), "index": b"index"}
     with S3Server() as server, BucketCluster(server, 1, origin_settings=PROMPT_COLLECTION) as cluster:
-        cluster.publish_files(files)
+        cluster.publish_files(files, *REPLACE_ALL)
         [old_key] = server.find_keys(files["package"])
         assert wait_until(lambda: not server.find_keys(b"hello\n"), 60)
         cluster.wait_for_rounds(3)
