@@ -17,6 +17,8 @@ seen once) and T (faults of the tests).
 - [An origin below saturation](light-load.md)
 - [Pipelines that do not drain](pipelines.md)
 - [Tag scheduler](tag-scheduler.md)
+- [The origin's cost per byte on daily traffic](tagging-cost.md)
+- [Tags that are never delivered](tag-waste.md)
 - [Tagging content that is not in memory](verified-loading.md)
 - [The verified stream and the blob store](verified-stream.md)
 - [Sending a small blob with its tags](push.md)
