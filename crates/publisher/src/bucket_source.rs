@@ -4,8 +4,9 @@ use std::{
     collections::{HashMap, HashSet},
     ffi::OsStr,
     io::Write,
+    ops::Range,
     os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
@@ -45,9 +46,9 @@ pub struct BucketSource {
     url: BucketUrl,
     /// The URL, which stands for the source's directory in paths and messages.
     pub root: PathBuf,
-    runtime: Handle,
+    pub(super) runtime: Handle,
     /// Its threads mostly wait for the bucket, so their number does not follow the cores.
-    pub(super) thread_pool: rayon::ThreadPool,
+    thread_pool: rayon::ThreadPool,
 }
 
 /// The `ETag` stands for the inode number and the status change time. It changes with every write
@@ -67,6 +68,17 @@ fn convert_to_version(object: &ObjectMeta) -> FileVersion {
         // A response to GET or HEAD has no fraction of a second.
         modified: [object.last_modified.timestamp(), 0],
         status_changed: [0, i64::from_le_bytes(words[1])],
+    }
+}
+
+/// Runs `read`, whose parallel iterators read the objects of `bucket`, or else local files.
+pub(super) fn run_on_read_threads<T: Send>(
+    bucket: Option<&BucketSource>,
+    read: impl FnOnce() -> T + Send,
+) -> T {
+    match bucket {
+        Some(bucket) => bucket.thread_pool.install(read),
+        None => read(),
     }
 }
 
@@ -228,16 +240,22 @@ impl BucketSource {
         Ok(listing)
     }
 
-    async fn read_range(&self, path: &Path, version: FileVersion, offset: u64) -> Result<Bytes> {
-        let key = self.get_key(OsStr::as_bytes(path.strip_prefix(&self.root)?.as_os_str()))?;
-        let range = offset..version.size.min(offset + RANGE_SIZE);
+    pub(super) async fn read_range(&self, file: &SourceFile, range: Range<u64>) -> Result<Bytes> {
+        let result = self.request_range(file, range).await;
+        result.with_context(|| format!("cannot read {:?}", file.path))
+    }
+
+    async fn request_range(&self, file: &SourceFile, range: Range<u64>) -> Result<Bytes> {
+        let key = self.get_key(OsStr::as_bytes(
+            file.path.strip_prefix(&self.root)?.as_os_str(),
+        ))?;
         let options = GetOptions {
             range: Some(range.clone().into()),
             ..GetOptions::default()
         };
         let reply = limit_duration(self.client.get_opts(&key, options)).await?;
         ensure!(
-            convert_to_version(&reply.meta) == version,
+            convert_to_version(&reply.meta) == file.version,
             "it changed while it was read; publish again once it is complete"
         );
         let content = limit_duration(reply.bytes()).await?;
@@ -261,11 +279,12 @@ impl BucketSource {
                 .map(move |offset| (file, offset))
         });
         let requests = futures::stream::iter(ranges).map(|(file, offset)| {
-            let (source, path, version) = (self.clone(), file.path.clone(), file.version);
-            AbortOnDropHandle::new(self.runtime.spawn(async move {
-                let result = source.read_range(&path, version, offset).await;
-                result.with_context(|| format!("cannot read {path:?}"))
-            }))
+            let (source, file) = (self.clone(), file.clone());
+            let range = offset..file.version.size.min(offset + RANGE_SIZE);
+            AbortOnDropHandle::new(
+                self.runtime
+                    .spawn(async move { source.read_range(&file, range).await }),
+            )
         });
         let concurrency = if files.len() == 1 {
             RANGE_CONCURRENCY

@@ -21,6 +21,7 @@ use splitkey_catalog::state::{Content, FileAttributes};
 use splitkey_store::{BlobHash, BlobRef};
 
 use super::{
+    bucket_source::run_on_read_threads,
     cache_file::{find_cache_path, write_cache_file},
     create_progress_bar,
     source::{SourceDirectory, SourceEntry, SourceFile, copy_files},
@@ -168,7 +169,7 @@ impl Hasher {
                     compute_hashes(&file, self.computes_sha256, &progress)
                 }))
             };
-            let hashes = run_on_read_threads(&directories[0], hash_round);
+            let hashes = run_on_read_threads(directories[0].bucket.as_deref(), hash_round);
             for (&(version, directory_index, child_index), hash) in round.iter().zip(hashes) {
                 let Ok((hash, sha256)) = hash.map_err(|error| outcome = Err(error)) else {
                     continue;
@@ -221,13 +222,6 @@ impl Hasher {
                 "warning: the next publish will read every file again: cannot save the hash cache: {error:#}"
             );
         }
-    }
-}
-
-fn run_on_read_threads<T: Send>(directory: &SourceDirectory, read: impl FnOnce() -> T + Send) -> T {
-    match &directory.bucket {
-        Some(bucket) => bucket.thread_pool.install(read),
-        None => read(),
     }
 }
 
@@ -295,7 +289,7 @@ pub(super) fn collect_attributes(
             .collect::<Result<HashMap<_, _>>>()
     };
     let hashes = match files.first() {
-        Some((directory, _)) => run_on_read_threads(directory, hash_unread)?,
+        Some((directory, _)) => run_on_read_threads(directory.bucket.as_deref(), hash_unread)?,
         None => HashMap::new(),
     };
     let get_attributes = |child: &SourceEntry| FileAttributes {

@@ -5,6 +5,7 @@ use std::{
     fs::File,
     hash::{DefaultHasher, Hash, Hasher},
     io::Write,
+    ops::Range,
     os::{
         fd::{AsFd, OwnedFd},
         unix::{
@@ -115,6 +116,18 @@ impl SourceFile {
             self.path
         );
         result.with_context(describe_failure)
+    }
+
+    /// Replaces `content` with `range` of the file. Blocks.
+    pub fn read_range(&self, range: Range<u64>, content: &mut Vec<u8>) -> Result<()> {
+        content.resize((range.end - range.start) as usize, 0);
+        match &self.bucket {
+            Some(bucket) => {
+                content.copy_from_slice(&bucket.runtime.block_on(bucket.read_range(self, range))?);
+                Ok(())
+            }
+            None => self.read_unchanged(|file| file.read_exact_at(content, range.start)),
+        }
     }
 
     fn copy_content(

@@ -1,12 +1,8 @@
 //! Sends blobs to an origin.
 
-use std::{
-    io,
-    os::unix::fs::FileExt,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, AtomicUsize, Ordering},
 };
 
 use futures::TryStreamExt;
@@ -24,6 +20,7 @@ use splitkey_store::{BlobRef, BlobTree, Segment};
 
 use super::{
     PublishError, Result, Session,
+    bucket_source::run_on_read_threads,
     session::TransferActivity,
     source::{SourceFile, copy_files},
 };
@@ -87,8 +84,6 @@ async fn upload_blobs(
     if let [(blob, file)] = sources
         && blob.size > pack::MAX_PACK_SIZE
         && is_segmented(blob)
-        // Its proofs would cost a further download of an object.
-        && file.bucket.is_none()
     {
         let result = upload_stripes(session, origin, *blob, file, report_progress).await;
         return result.inspect_err(revert_progress);
@@ -119,15 +114,13 @@ async fn upload_stripes(
             (source.clone(), tree.clone(), report_progress.clone());
         let body = pack::encode_body(&stripe, move |output| {
             let mut content = Vec::new();
-            source.read_unchanged(|file| {
-                for segment in stripe.list_segments() {
-                    read_segment(file, segment, &mut content)?;
-                    output.write_all(&tree.encode_proof(segment))?;
-                    output.write_all(&content)?;
-                    report_progress(segment.size());
-                }
-                Ok(())
-            })
+            for segment in stripe.list_segments() {
+                source.read_range(segment.range(), &mut content)?;
+                output.write_all(&tree.encode_proof(segment))?;
+                output.write_all(&content)?;
+                report_progress(segment.size());
+            }
+            Ok(())
         });
         send_body(
             session.get_upload_client(),
@@ -140,21 +133,16 @@ async fn upload_stripes(
 }
 
 fn compute_tree(blob: BlobRef, source: &SourceFile) -> anyhow::Result<BlobTree> {
-    let leaves: Vec<_> = source.read_unchanged(|file| {
+    let leaves = run_on_read_threads(source.bucket.as_deref(), || {
         Vec::from_iter(Segment::list(blob))
             .into_par_iter()
             .map_init(Vec::new, |content, segment| {
-                read_segment(file, segment, content)?;
+                source.read_range(segment.range(), content)?;
                 Ok(BlobTree::compute_leaves(segment, content))
             })
-            .collect()
+            .collect::<anyhow::Result<Vec<_>>>()
     })?;
     Ok(BlobTree::from_leaves(blob, leaves.concat()))
-}
-
-fn read_segment(file: &std::fs::File, segment: Segment, content: &mut Vec<u8>) -> io::Result<()> {
-    content.resize(segment.size() as usize, 0);
-    file.read_exact_at(content, segment.range().start)
 }
 
 async fn join_local_task<T>(task: tokio::task::JoinHandle<anyhow::Result<T>>) -> Result<T> {

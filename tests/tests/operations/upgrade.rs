@@ -22,6 +22,8 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
         node.kill()?;
         fs::remove_dir_all(&node.data_directory)?;
     }
+    // The fixture is another cluster than the one that the edge has followed.
+    fs::remove_file(cluster.edges[0].config.with_file_name("edge.cluster-1")).ok();
     Command::new("tar")
         .args(["-xzf", FIRST_FIXTURE_PATH, "-C"])
         .arg(&cluster.state_directory)
