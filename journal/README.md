@@ -77,6 +77,7 @@ seen once) and T (faults of the tests).
 - [Durations on a counter of elapsed time](elapsed-time.md)
 - [A mount that disappears](deletion-guard.md)
 - [Speed of publishing](publish-speed.md)
+- [Change lists, and a scan that forgets](change-lists.md)
 - [Replication and garbage collection of blobs](blob-lifecycle.md)
 - [Counting copies instead of reading reports of losses](copy-counting.md)
 - [Reading content that is not on the origin's disk](remote-reads.md)
