@@ -243,9 +243,7 @@ async fn main() {
     }
     let snapshot_path = cluster.get_directory(0).join("snapshot");
     wait_until("the snapshot has the last commit", async || {
-        let get_length = |path: &Path| fs::metadata(path).map_or(u64::MAX, |file| file.len());
-        get_length(&snapshot_path).max(get_length(&snapshot_path.with_file_name("log")) / 64)
-            < 1 << 20
+        fs::metadata(&snapshot_path).is_ok_and(|file| file.len() < 1 << 20)
     })
     .await;
     println!(

@@ -4,6 +4,7 @@
 //! lists all that this process can still read, which a collection must keep.
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     sync::{
         Weak,
@@ -16,6 +17,24 @@ use parking_lot::Mutex;
 use crate::PageHash;
 
 const MIN_PRUNED_LENGTH: usize = 1024;
+
+thread_local! {
+    static IS_SCANNING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `scan`, which reads each page once. Its pages enter the cache only while they evict no others.
+pub fn scan_pages<T>(scan: impl FnOnce() -> T) -> T {
+    struct Guard(bool);
+
+    impl Drop for Guard {
+        fn drop(&mut self) {
+            IS_SCANNING.set(self.0);
+        }
+    }
+
+    let _guard = Guard(IS_SCANNING.replace(true));
+    scan()
+}
 
 /// A slot of any key and value type.
 pub(crate) trait CacheSlot: Send + Sync {
@@ -56,6 +75,11 @@ impl Cache {
             ring.slots.retain(|slot| slot.strong_count() > 0);
             ring.pruned_length = MIN_PRUNED_LENGTH.max(2 * ring.slots.len());
         }
+    }
+
+    /// Tells whether to keep a page of `size` bytes that this thread has read.
+    pub fn admits_page(&self, size: usize) -> bool {
+        !IS_SCANNING.get() || self.size.load(Relaxed) + size <= self.capacity
     }
 
     /// Evicts pages until `added_size` more bytes fit, and counts them.

@@ -76,10 +76,8 @@ impl PageStore {
     /// Tells whether the database has grown by half since its last collection, which keeps the work of
     /// collections proportional to the pages written.
     pub fn is_collection_due(&self) -> bool {
-        self.database.as_ref().is_some_and(|database| {
-            let counts = *database.counts.lock();
-            counts.page_count > counts.live_page_count * 3 / 2 + MIN_GARBAGE_PAGE_COUNT
-        })
+        let counts = self.get_counts();
+        counts.page_count > counts.live_page_count * 3 / 2 + MIN_GARBAGE_PAGE_COUNT
     }
 
     /// Returns the number of pages that no map in this process has. Fails with `Interrupted` while a

@@ -40,6 +40,7 @@ const SCHEMA: &str = "
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counts {
+    pub commit_count: u64,
     pub page_count: u64,
     pub byte_count: u64,
     /// `page_count` after the last collection.
@@ -102,10 +103,11 @@ fn open_connection(
 }
 
 fn read_counts(connection: &Connection) -> rusqlite::Result<Counts> {
-    let query = "SELECT pages, bytes, live_pages FROM counts";
+    let query = "SELECT pages, bytes, live_pages, commits FROM counts";
     connection.query_row(query, [], |row| {
         let get_count = |index| row.get(index).map(|count: i64| count.max(0) as u64);
         Ok(Counts {
+            commit_count: get_count(3)?,
             page_count: get_count(0)?,
             byte_count: get_count(1)?,
             live_page_count: get_count(2)?,
@@ -323,6 +325,14 @@ impl Database {
             }
             Ok([page_count, byte_count])
         })
+    }
+
+    /// Moves the log into the database, if that succeeds at once. A start then reads no log, and damage to
+    /// the log loses nothing.
+    pub fn empty_log(&self) {
+        if let Some(connection) = &self.lock_writer().connection {
+            let _ = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
+        }
     }
 
     pub fn record_collection(&self) -> io::Result<()> {

@@ -20,11 +20,12 @@ mod store;
 mod tests;
 mod transfer;
 
+pub use cache::scan_pages;
 pub use encoding::Manifest;
 pub use interruption::{
     CacheMiss, ReadError, catch_async_read_error, catch_read_error, read_cached,
 };
 pub use map::{Item, ItemPair, Iter, PageData, PagedMap};
 pub use record::PageHash;
-pub use store::{PageStore, PinnedManifest, StoreStatistics};
+pub use store::{PageStore, PinnedManifest, SavedManifest, StoreStatistics};
 pub use transfer::Export;

@@ -26,7 +26,7 @@ struct Content<K, V> {
 struct Slot<K, V> {
     /// Never held during I/O.
     content: RwLock<Content<K, V>>,
-    /// A load for a scan does not set it, so that such pages are evicted first.
+    /// The load itself does not set it, so that a page that is read once is evicted first.
     was_read: AtomicBool,
     /// Set once the page has been encoded, unless it is inlined in its parent.
     hash: OnceLock<PageHash>,
@@ -58,6 +58,9 @@ impl<K: PageData, V: PageData> Slot<K, V> {
         let (page, size) = decode_record::<Page<K, V>>(&record, store)
             .map_err(|cause| ReadError { hash, cause })?;
         let page = Arc::new(page);
+        if !store.cache.admits_page(size) {
+            return Ok(page);
+        }
         store.cache.reserve_memory(size);
         let mut content = self.content.write();
         // Another thread may have loaded it meanwhile.

@@ -16,14 +16,14 @@ use std::{
 use bytes::Bytes;
 use indexmap::IndexMap;
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Manifest, PageHash, ReadError,
     cache::Cache,
     catch_read_error,
     collection::Collector,
-    database::Database,
+    database::{Counts, Database},
     encoding::{Encoder, decode_record},
     link::Link,
     record::describe_invalid_data,
@@ -32,8 +32,6 @@ use crate::{
 /// Bytes of records in one transaction.
 const MAX_TRANSACTION_LENGTH: usize = 32 << 20;
 const MEMORY_STORE_CACHE_SIZE: usize = 256 << 20;
-/// Enough to notice a missing or old database. Each takes a read at the start.
-const MAX_CHECKED_ROOT_COUNT: usize = 64;
 const MAX_UNREADABLE_COUNT: usize = 1024;
 
 /// The records that the database lacks, in the order of their insertion. They are readable, so that a
@@ -55,9 +53,17 @@ pub struct StoreStatistics {
     pub unreadable_count: u64,
 }
 
+/// A manifest whose pages are durable in one store.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedManifest {
+    manifest: Manifest,
+    /// A database with fewer commits is an old copy, or has lost its log.
+    commit_count: u64,
+}
+
 /// Keeps the pages of a manifest from collection.
 pub struct PinnedManifest {
-    pub manifest: Manifest,
+    pub manifest: SavedManifest,
     _roots: Vec<Link<(), ()>>,
 }
 
@@ -109,13 +115,9 @@ impl PageStore {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        let counts = self
-            .database
-            .as_ref()
-            .map(|database| *database.counts.lock());
         StoreStatistics {
             cached_size: self.cache.size.load(Relaxed) as u64,
-            stored_size: counts.unwrap_or_default().byte_count + self.buffer.lock().length as u64,
+            stored_size: self.get_counts().byte_count + self.buffer.lock().length as u64,
             read_count: self.read_count.load(Relaxed),
             unreadable_count: self.unreadable.lock().len() as u64,
         }
@@ -129,12 +131,17 @@ impl PageStore {
         let (manifest, _) =
             catch_read_error(|| Encoder::new(self.clone(), None).encode_value(value))??;
         self.flush_buffer(0)?;
-        self.pin_manifest(manifest)
+        self.database.as_ref().map(Database::empty_log);
+        let commit_count = self.get_counts().commit_count;
+        self.pin_manifest(SavedManifest {
+            manifest,
+            commit_count,
+        })
     }
 
     /// This store must have the pages of `manifest`, and no collection may be about to delete them.
-    pub fn pin_manifest(self: &Arc<Self>, manifest: Manifest) -> io::Result<PinnedManifest> {
-        let roots = BTreeSet::from_iter(manifest.list_roots()?).into_iter();
+    pub fn pin_manifest(self: &Arc<Self>, manifest: SavedManifest) -> io::Result<PinnedManifest> {
+        let roots = BTreeSet::from_iter(manifest.manifest.list_roots()?).into_iter();
         let roots = Vec::from_iter(roots.map(|hash| Link::from_hash(hash, self.clone())));
         self.cache.register_slots(roots.iter().map(Link::downgrade));
         Ok(PinnedManifest {
@@ -143,23 +150,34 @@ impl PageStore {
         })
     }
 
-    /// Fails unless this store has the first roots of `manifest`, but reads no page. Blocks.
-    pub fn load_value<T: DeserializeOwned>(self: &Arc<Self>, manifest: &Manifest) -> io::Result<T> {
+    /// Fails if the database is older than `saved`. Reads no page. Blocks.
+    pub fn load_value<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        saved: &SavedManifest,
+    ) -> io::Result<T> {
         let _guard = self.collector.defer_start();
-        // The next commit reads them too.
-        let _ = self.database.as_ref().map(Database::load_counts);
-        for hash in manifest
-            .list_roots()?
-            .into_iter()
-            .take(MAX_CHECKED_ROOT_COUNT)
-        {
-            if !self.contains_page(hash)? {
-                return Err(describe_invalid_data(format_args!(
-                    "page {hash:?} is missing"
-                )));
-            }
+        self.database
+            .as_ref()
+            .map_or(Ok(()), Database::load_counts)?;
+        let (actual, expected) = (self.get_counts().commit_count, saved.commit_count);
+        if actual < expected {
+            return Err(describe_invalid_data(format_args!(
+                "the page store has {actual} commits instead of at least {expected}"
+            )));
         }
+        self.decode_manifest(&saved.manifest)
+    }
+
+    pub(crate) fn decode_manifest<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+    ) -> io::Result<T> {
         Ok(decode_record(&manifest.0, self)?.0)
+    }
+
+    pub(crate) fn get_counts(&self) -> Counts {
+        let database = self.database.as_ref();
+        database.map_or_else(Counts::default, |database| *database.counts.lock())
     }
 
     pub(crate) fn contains_page(&self, hash: PageHash) -> io::Result<bool> {

@@ -13,9 +13,9 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Export, Manifest, PageStore, PagedMap, catch_read_error,
+    Export, PageStore, PagedMap, SavedManifest, catch_read_error,
     map::page::{MAX_PAGE_LENGTH, compute_rank},
-    read_cached,
+    read_cached, scan_pages,
 };
 
 type Map = PagedMap<u32, String>;
@@ -46,7 +46,7 @@ fn open_store(directory: &Path) -> Arc<PageStore> {
     PageStore::open(directory.join("pages"), SMALL_CACHE_SIZE)
 }
 
-fn reopen_map(directory: &Path, manifest: &Manifest) -> (Arc<PageStore>, Map) {
+fn reopen_map(directory: &Path, manifest: &SavedManifest) -> (Arc<PageStore>, Map) {
     let store = open_store(directory);
     let map = store.load_value(manifest).unwrap();
     (store, map)
@@ -151,6 +151,11 @@ fn cache_is_bounded_and_a_miss_does_not_block() {
     let value = read_cached(|| map.get(&12_345)).unwrap();
     assert_eq!(value.as_deref(), Some(&create_value(12_345, 0)));
     assert_eq!(store.get_statistics().read_count, 3);
+    for _ in 0..3 {
+        assert_eq!(scan_pages(|| map.iter().count()), 20_000);
+    }
+    assert!(read_cached(|| map.get(&12_345)).is_ok());
+    assert!(read_cached(|| map.iter().count()).is_err());
     drop((value, map));
     assert_eq!(store.get_statistics().cached_size, 0);
 }
@@ -163,13 +168,7 @@ fn damaged_page_is_an_error_until_it_is_repaired() {
         .save_value(&create_map(2000, 0))
         .unwrap()
         .manifest;
-    // Moves the records from the write-ahead log, whose own checksums would reject the change.
     let path = directory.path().join("pages/pages.sqlite");
-    let connection = rusqlite::Connection::open(&path).unwrap();
-    connection
-        .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")
-        .unwrap();
-    drop(connection);
     let (content, value) = (fs::read(&path).unwrap(), create_value(1000, 0));
     let offset = content
         .windows(value.len())
@@ -191,6 +190,27 @@ fn damaged_page_is_an_error_until_it_is_repaired() {
     assert_eq!(
         list_items(&reopen_map(directory.path(), &manifest).1),
         list_items(&original)
+    );
+}
+
+#[test]
+fn old_copy_of_the_database_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("pages/pages.sqlite");
+    let save_version =
+        |version| open_store(directory.path()).save_value(&create_map(2000, version));
+    let earlier = save_version(0).unwrap().manifest;
+    let old_content = fs::read(&path).unwrap();
+    let later = save_version(1).unwrap().manifest;
+    fs::write(path, old_content).unwrap();
+    assert!(
+        open_store(directory.path())
+            .load_value::<Map>(&later)
+            .is_err()
+    );
+    assert_eq!(
+        list_items(&reopen_map(directory.path(), &earlier).1),
+        list_items(&create_map(2000, 0))
     );
 }
 

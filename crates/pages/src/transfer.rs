@@ -131,9 +131,10 @@ impl PageStore {
     pub fn read_stream<T: DeserializeOwned>(mut input: impl Read) -> io::Result<T> {
         let store = Self::create_in_memory();
         loop {
-            let record = read_length_and_bytes(&mut input)?;
-            if record.is_empty() {
-                return store.load_value(&Manifest(read_length_and_bytes(&mut input)?));
+            let mut record = read_length_and_bytes(&mut input)?;
+            let is_manifest = record.is_empty();
+            if is_manifest {
+                record = read_length_and_bytes(&mut input)?;
             }
             for hash in split_record(&record)?.0 {
                 if !store.contains_page(hash)? {
@@ -141,6 +142,9 @@ impl PageStore {
                         "page {hash:?} is missing"
                     )));
                 }
+            }
+            if is_manifest {
+                return store.decode_manifest(&Manifest(record));
             }
             store.insert_record(PageHash::from_record(&record), record);
         }
@@ -160,7 +164,7 @@ impl PageStore {
             let _ = self.flush_full_buffer();
             fetch(hashes)
         })?;
-        self.load_value(manifest)
+        self.decode_manifest(manifest)
     }
 
     /// The caller has deferred the start of a collection.

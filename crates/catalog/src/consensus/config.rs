@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) const HEARTBEATS_PER_TIMEOUT: u32 = 5;
 /// The pages of one lookup must fit together.
-const MIN_CATALOG_CACHE_SIZE: ByteSize = ByteSize::mib(1);
+const MIN_CATALOG_CACHE_SIZE: ByteSize = ByteSize::kib(64);
 /// How long a request waits for a leader that has accepted it.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 

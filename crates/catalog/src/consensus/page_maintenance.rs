@@ -1,4 +1,4 @@
-//! Repairs the catalog's unreadable pages from other origins, and collects the unused ones.
+//! Writes the catalog's new pages, repairs the unreadable ones from other origins, and collects the unused ones.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -18,6 +18,7 @@ use super::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const COLLECTION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const PAGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A store that has needed this many repairs is replaced, because a scan finds one damaged page at a time.
@@ -44,6 +45,20 @@ async fn run_blocking<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'stati
 }
 
 impl Node {
+    /// Bounds the memory of new pages, and the entries that a start applies again. Never returns.
+    pub(super) async fn run_page_saving(&self) {
+        let (state, mut states) = (&self.storage.state, self.storage.state.subscribe_applied());
+        loop {
+            // Raft may be about to write the same state.
+            wait_for_tick(SAVE_CHECK_INTERVAL).await;
+            states.mark_unchanged();
+            match state.is_save_due() {
+                true => drop(state.save_state().await),
+                false => drop(states.changed().await),
+            }
+        }
+    }
+
     /// Never returns.
     pub(super) async fn run_page_collection(&self) {
         let mut states = self.storage.state.subscribe_applied();

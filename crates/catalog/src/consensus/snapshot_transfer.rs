@@ -16,7 +16,7 @@ use tokio_util::io::SyncIoBridge;
 
 use super::{
     metrics::METRICS,
-    storage::{Applied, PagedState, SnapshotContent, read_snapshot, write_snapshot},
+    storage::{Applied, SnapshotContent, read_snapshot, write_snapshot},
     transport::{Connection, ShutdownOnDrop},
 };
 use crate::state::CatalogState;
@@ -48,10 +48,7 @@ pub async fn send_state<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static>
     let send = move || {
         let export = (applied.catalog.to_stored_state().map(Export::new)).transpose()?;
         let content = match &export {
-            Some(export) => SnapshotContent::Paged(PagedState {
-                store_number: 0,
-                manifest: export.get_manifest().clone(),
-            }),
+            Some(export) => SnapshotContent::Paged(export.get_manifest()),
             None => SnapshotContent::Whole(applied.catalog.clone()),
         };
         let length = write_snapshot(&applied.progress, &content, SyncIoBridge::new(&mut stream))?;
@@ -77,8 +74,8 @@ pub async fn receive_state<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'stat
             (progress, SnapshotContent::Whole(catalog)) => {
                 Applied::from_snapshot(progress, catalog)
             }
-            (progress, SnapshotContent::Paged(paged)) => {
-                let stored = store.pull_value(&paged.manifest, |hashes| {
+            (progress, SnapshotContent::Paged(manifest)) => {
+                let stored = store.pull_value(&manifest, |hashes| {
                     Handle::current().block_on(connection.send_message(&hashes))?;
                     receive_message::<_, Vec<Bytes>>(&mut connection)
                 })?;

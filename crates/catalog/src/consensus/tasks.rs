@@ -43,6 +43,7 @@ impl Node {
             self.run_slow_origin_checks(),
             self.run_reachability_checks(),
             self.run_timeout_adjustment(),
+            self.run_page_saving(),
             self.run_page_repair(),
             self.run_page_collection(),
         );
@@ -128,8 +129,6 @@ impl Node {
                 _ = receiver.changed() => {}
                 () = wait_for_leader_change => {}
                 () = self.transport.move_signal.notified() => {}
-                // Raft ignores the trigger while it builds an earlier snapshot.
-                () = self.wait_for_tick(), if self.storage.state.is_snapshot_due() => {}
             }
             if self.storage.state.is_snapshot_due()
                 && let Some(raft) = self.get_raft()

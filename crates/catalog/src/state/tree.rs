@@ -3,7 +3,7 @@
 use std::{collections::HashSet, num::NonZeroU32, ops::ControlFlow, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use splitkey_pages::{Item, PagedMap};
+use splitkey_pages::{Item, PagedMap, scan_pages};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -530,18 +530,13 @@ impl Tree {
 
     /// Visits the blob of every file that is absent from `old` or differs there.
     pub(crate) fn visit_added_blobs(&self, old: &Self, mut visit: impl FnMut(BlobRef)) {
-        let _ = self
-            .0
-            .visit_differences(&old.0, &mut Vec::new(), &[], &mut |_, _, node| {
-                if let Some(Node {
-                    kind: Kind::File(blob, ..),
-                    ..
-                }) = node
-                {
-                    visit(*blob);
-                }
-                ControlFlow::<()>::Continue(())
-            });
+        let mut visit = |_: &[u8], _: Option<&Node>, node: Option<&Node>| {
+            if let Some(Kind::File(blob, ..)) = node.map(|node| &node.kind) {
+                visit(*blob);
+            }
+            ControlFlow::<()>::Continue(())
+        };
+        let _ = scan_pages(|| (self.0).visit_differences(&old.0, &mut Vec::new(), &[], &mut visit));
     }
 
     /// Returns the first `max_count` paths after path `after` whose content is among `blobs`.
@@ -563,8 +558,9 @@ impl Tree {
                 false => ControlFlow::Break(()),
             }
         };
-        let _ =
-            (self.0).visit_differences(&Directory::default(), &mut Vec::new(), &after, &mut visit);
+        let _ = scan_pages(|| {
+            (self.0).visit_differences(&Directory::default(), &mut Vec::new(), &after, &mut visit)
+        });
         paths
     }
 

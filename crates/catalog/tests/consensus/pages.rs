@@ -8,10 +8,7 @@ use splitkey_catalog::{
 };
 use splitkey_store::BlobRef;
 
-use crate::{
-    cluster::{Cluster, wait_until},
-    restarts::compact_logs,
-};
+use crate::cluster::{Cluster, wait_until};
 
 const FILE_COUNT: u64 = 40_000;
 const DAMAGED_INDEX: u64 = 7777;
@@ -87,7 +84,6 @@ fn get_database_path(cluster: &Cluster, index: usize) -> PathBuf {
 async fn create_cluster(origin_count: usize) -> Cluster {
     let cluster = Cluster::start_bootstrapped(origin_count).await;
     publish_files(&cluster, 0..FILE_COUNT, 0).await;
-    compact_logs(&cluster).await;
     for index in 0..origin_count {
         // It is longer while it has the open publication.
         let path = cluster.get_directory(index).join("snapshot");
@@ -123,6 +119,33 @@ async fn wait_for_files(cluster: &Cluster, index: usize, get_version: impl Fn(u6
     .await;
 }
 
+/// Commits long commands without effect, until the leader's log has no earlier entry.
+async fn purge_log(cluster: &Cluster) {
+    let leader = cluster.find_leader().await;
+    let command = Command::Commit {
+        id: PublicationId {
+            base_generation: 0,
+            nonce: 99,
+        },
+        batch_count: 0,
+        durability_epoch: 0,
+        time: 0,
+        description: "x".repeat(12_000),
+    };
+    let (path, mut entry_count) = (cluster.get_directory(leader).join("log"), 0);
+    wait_until("the log is purged", async || {
+        entry_count += u64::from(
+            cluster
+                .get_catalog(leader)
+                .propose(command.clone())
+                .await
+                .is_ok(),
+        );
+        entry_count > 100 && fs::metadata(&path).unwrap().len() < 800_000
+    })
+    .await;
+}
+
 /// Of all replicas in this process.
 fn count_sent_bytes() -> f64 {
     let mut families = prometheus::gather().into_iter();
@@ -147,24 +170,7 @@ async fn origin_catches_up_with_the_changed_pages() {
     let mut cluster = create_cluster(3).await;
     cluster.stop_origins([2]).await;
     publish_files(&cluster, 0..10, 1).await;
-    // Long commands without effect move the log past the stopped origin.
-    for _ in 0..100 {
-        let id = PublicationId {
-            base_generation: 0,
-            nonce: 99,
-        };
-        let commit = Command::Commit {
-            id,
-            batch_count: 0,
-            durability_epoch: 0,
-            time: 0,
-            description: "x".repeat(12_000),
-        };
-        let _ = cluster
-            .get_catalog(cluster.find_leader().await)
-            .propose(commit)
-            .await;
-    }
+    purge_log(&cluster).await;
     let earlier_count = count_sent_bytes();
     cluster.start_origins([2]).await;
     cluster.has_key(2, "").await;
@@ -236,7 +242,7 @@ async fn origin_replaces_a_damaged_database() {
         wait_for_files(&cluster, damaged_index, |_| 0).await;
         cluster.wait_until_ready().await;
     }
-    compact_logs(&cluster).await;
+    purge_log(&cluster).await;
     cluster.stop_origins(0..3).await;
     cluster.start_origins(0..3).await;
     for index in 0..3 {

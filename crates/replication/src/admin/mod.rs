@@ -11,7 +11,7 @@ use std::{io, time::Duration};
 use axum::routing::post;
 use http::StatusCode;
 use splitkey_admin_api::publishing::*;
-use splitkey_catalog::{ProposeError, Unavailable, state::Rejection};
+use splitkey_catalog::{ProposeError, Unavailable, catch_async_read_error, state::Rejection};
 use splitkey_link::{
     PeerIdentity,
     rpc::{self, Routes},
@@ -99,8 +99,9 @@ impl RouteBuilder {
             let handling = replicator
                 .0
                 .disk_probe
-                .run_unless_stalled(handle(context, request));
-            match handling.await.map_err(RequestError::Storage)? {
+                .run_unless_stalled(catch_async_read_error(handle(context, request)));
+            let result = handling.await.map_err(RequestError::Storage)?;
+            match result.map_err(RequestError::from_transient).flatten() {
                 Ok(reply) => Ok(Ok(reply)),
                 Err(RequestError::Rejected(rejection)) => Ok(Err(rejection)),
                 Err(RequestError::Unavailable(mut cause)) => {

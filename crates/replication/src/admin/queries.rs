@@ -181,15 +181,18 @@ pub(super) async fn get_directory_hashes(
 pub(super) async fn get_entries(context: Context, request: GetEntries) -> Reply<GetEntries> {
     let GetEntries { generation, paths } = request;
     let state = context.read_state().await?;
-    let tree = state.get_tree_for_paths(generation, &paths, ReadDepth::OwnArchive)?;
-    let entries = Vec::from_iter(paths.iter().map(|path| tree.get_entry(path)));
-    // A directory that only leads to expired archives is unknown, not absent.
-    let absent = (paths.into_iter().zip(&entries)).filter(|(_, entry)| entry.is_none());
-    let absent = Vec::from_iter(absent.map(|(path, _)| path));
-    if !absent.is_empty() {
-        state.get_tree_for_paths(generation, &absent, ReadDepth::NestedArchives)?;
-    }
-    Ok(entries)
+    let read_entries = move || {
+        let tree = state.get_tree_for_paths(generation, &paths, ReadDepth::OwnArchive)?;
+        let entries = Vec::from_iter(paths.iter().map(|path| tree.get_entry(path)));
+        // A directory that only leads to expired archives is unknown, not absent.
+        let absent = (paths.into_iter().zip(&entries)).filter(|(_, entry)| entry.is_none());
+        let absent = Vec::from_iter(absent.map(|(path, _)| path));
+        if !absent.is_empty() {
+            state.get_tree_for_paths(generation, &absent, ReadDepth::NestedArchives)?;
+        }
+        Ok(entries)
+    };
+    context.replicator.run_blocking(|_| read_entries()).await
 }
 
 pub(super) async fn get_attributes(
@@ -199,11 +202,10 @@ pub(super) async fn get_attributes(
     let tree = context
         .read_tree(request.generation, &request.paths, ReadDepth::OwnArchive)
         .await?;
-    Ok(request
-        .paths
-        .iter()
-        .map(|path| tree.get_attributes(path))
-        .collect())
+    let get_attributes = move |path| tree.get_attributes(&path);
+    Ok((context.replicator)
+        .run_blocking(|_| request.paths.into_iter().map(get_attributes).collect())
+        .await)
 }
 
 pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
@@ -221,12 +223,15 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
     let tree = context.read_tree(generation, prefixes, depth).await?;
     let other_tree = match scope {
         Scope::Children => {
-            let after = after.split_last().map_or(&[][..], |(_, name)| name);
-            let children = tree.iter_children(&prefix, after).into_iter().flatten();
-            // The paths in a tree were valid when they were put.
-            return Ok((children.take(BATCH_LENGTH))
-                .filter_map(|(name, entry)| Some((prefix.join(&name).ok()?, Some(entry))))
-                .collect());
+            let page = context.replicator.run_blocking(move |_| {
+                let after = after.split_last().map_or(&[][..], |(_, name)| name);
+                let children = tree.iter_children(&prefix, after).into_iter().flatten();
+                // The paths in a tree were valid when they were put.
+                (children.take(BATCH_LENGTH))
+                    .filter_map(|(name, entry)| Some((prefix.join(&name).ok()?, Some(entry))))
+                    .collect()
+            });
+            return Ok(page.await);
         }
         Scope::Descendants => Tree::default(),
         Scope::ChangedSince(other_generation) | Scope::RetainedChangedSince(other_generation) => {

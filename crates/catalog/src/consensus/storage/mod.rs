@@ -32,7 +32,7 @@ use self::{
 pub use self::{
     log_file::DiskCondition,
     log_store::LogStore,
-    snapshot_file::{PagedState, SnapshotContent, read_snapshot, write_snapshot},
+    snapshot_file::{SnapshotContent, read_snapshot, write_snapshot},
     state_machine::{Applied, Progress, StateMachine, StateStore},
 };
 use super::{metrics::METRICS, position::SharedPosition, types::get_epoch};

@@ -29,7 +29,7 @@ struct Stores {
 
 pub struct PageStores {
     directory: PathBuf,
-    cache_size: usize,
+    pub cache_size: usize,
     stores: Mutex<Stores>,
 }
 

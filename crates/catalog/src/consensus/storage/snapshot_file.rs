@@ -6,8 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
-use splitkey_pages::Manifest;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use splitkey_pages::SavedManifest;
 
 use super::{
     frames::{FrameReader, FrameWriter},
@@ -21,22 +21,22 @@ use crate::{
 /// Takes the place of a whole state's format version.
 const MANIFEST_TAG: [u8; 8] = *b"manifest";
 
+/// A connection has only a manifest in its place.
 #[derive(Serialize, Deserialize)]
-pub struct PagedState {
-    /// Has no meaning on a connection.
+pub(super) struct SavedPages {
     pub store_number: u64,
-    pub manifest: Manifest,
+    pub manifest: SavedManifest,
 }
 
-pub enum SnapshotContent {
+pub enum SnapshotContent<Pages> {
     Whole(Arc<CatalogState>),
-    Paged(PagedState),
+    Paged(Pages),
 }
 
 /// Returns the number of bytes written.
 pub fn write_snapshot(
     progress: &Progress,
-    content: &SnapshotContent,
+    content: &SnapshotContent<impl Serialize>,
     output: impl Write,
 ) -> io::Result<u64> {
     let mut frames = FrameWriter { output, offset: 0 };
@@ -55,7 +55,9 @@ pub fn write_snapshot(
 }
 
 /// Reads nothing after the snapshot.
-pub fn read_snapshot(input: impl Read) -> io::Result<(Progress, SnapshotContent)> {
+pub fn read_snapshot<Pages: DeserializeOwned>(
+    input: impl Read,
+) -> io::Result<(Progress, SnapshotContent<Pages>)> {
     let (mut frames, mut tag) = (FrameReader::new(input), [0; 8]);
     let progress = decode_message(&frames.read_frame()?)?;
     frames.read_exact(&mut tag)?;

@@ -31,7 +31,7 @@ use super::{
     log_store::LogStore,
     log_writer::WriteRequest,
     page_stores::{NumberedStore, PageStores},
-    snapshot_file::{PagedState, SnapshotContent, read_snapshot, write_snapshot},
+    snapshot_file::{SavedPages, SnapshotContent, read_snapshot, write_snapshot},
 };
 use crate::{
     consensus::{
@@ -42,9 +42,15 @@ use crate::{
     state::{CatalogState, FormatVersion, Outcome},
 };
 
-/// A snapshot is taken when the log after the last one exceeds both this length and half of that
-/// snapshot file's, which keeps the bytes written proportional to the bytes proposed.
+/// The snapshot file is written when the log after it exceeds both this length and half of its own, which
+/// keeps the bytes written proportional to the bytes proposed. A start applies that log again.
 const MIN_LOG_LENGTH_PER_SNAPSHOT: u64 = 1 << 20;
+/// A byte of the log can change this many bytes of pages, which stay in memory until they are written.
+/// So a small cache lowers [`MIN_LOG_LENGTH_PER_SNAPSHOT`].
+const CACHE_SIZE_PER_LOG_BYTE: u64 = 64;
+/// The log is purged when it exceeds half of the catalog or this length, because a lagging origin gets
+/// entries more cheaply than pages.
+const MAX_UNPURGED_LOG_LENGTH: u64 = 32 << 20;
 /// A start stages the snapshot's open publications again, so the end of a longer one causes a snapshot.
 const MAX_ENDED_BATCH_COUNT: usize = 2;
 /// Enough to list about 15 million paths.
@@ -129,6 +135,12 @@ impl Applied {
     }
 }
 
+#[derive(Default)]
+struct SnapshotFile {
+    applied: Arc<Applied>,
+    length: u64,
+}
+
 /// Outlives incarnations, so that a recovery does not load the catalog again.
 pub struct StateStore {
     directory: Arc<Directory>,
@@ -136,10 +148,10 @@ pub struct StateStore {
     applied: watch::Sender<Arc<Applied>>,
     catalog: watch::Sender<Arc<CatalogState>>,
     log: LogStore,
-    /// The latest snapshot. One that was installed may not be on the disk yet.
+    /// The latest that Raft knows. The file may have a later one, or lack one that was just installed.
     snapshot: Mutex<Arc<Applied>>,
     pub pages: PageStores,
-    snapshot_file_length: Mutex<u64>,
+    snapshot_file: Mutex<SnapshotFile>,
     /// Those that the snapshot file may have after a crash. Held during file I/O, so the consensus thread
     /// never takes it.
     saved_manifests: Mutex<Vec<PinnedManifest>>,
@@ -165,7 +177,7 @@ impl StateStore {
             snapshot: Mutex::default(),
             log,
             pages,
-            snapshot_file_length: Mutex::default(),
+            snapshot_file: Mutex::default(),
             saved_manifests: Mutex::default(),
             is_state_machine_awaited: AtomicBool::new(false),
             is_apply_blocked: AtomicBool::new(false),
@@ -201,34 +213,66 @@ impl StateStore {
         self.is_apply_blocked.load(SeqCst)
     }
 
+    /// Tells whether the log after `applied` exceeds `length` and the least length per snapshot.
+    fn is_log_longer(&self, applied: &Applied, length: u64) -> bool {
+        let min_length =
+            MIN_LOG_LENGTH_PER_SNAPSHOT.min(self.pages.cache_size as u64 / CACHE_SIZE_PER_LOG_BYTE);
+        let file_length = self.snapshot_file.lock().length;
+        (self.log).estimate_length_from(applied.progress.log_id.next_index())
+            > length.max(min_length).max(file_length / 2)
+    }
+
+    /// Tells whether Raft should take a snapshot, after which it purges the log.
     pub fn is_snapshot_due(&self) -> bool {
-        let (snapshot, applied) = (self.snapshot.lock().clone(), self.get_applied());
-        let (old, new) = (&snapshot.catalog, &applied.catalog);
+        let (snapshot, catalog_length) = (
+            self.snapshot.lock().clone(),
+            *self.directory.removal_length.lock(),
+        );
+        self.is_log_longer(&snapshot, MAX_UNPURGED_LOG_LENGTH.min(catalog_length / 2))
+    }
+
+    /// Tells whether to write the snapshot file even if Raft takes no snapshot.
+    pub fn is_save_due(&self) -> bool {
+        let (saved, applied) = (
+            self.snapshot_file.lock().applied.clone(),
+            self.get_applied(),
+        );
+        let (old, new) = (&saved.catalog, &applied.catalog);
         let has_ended_publication = old.iter_publications().any(|(id, _)| {
             new.get_reserved_blobs(id).is_none()
                 && (old.get_reserved_blobs(id))
                     .is_some_and(|batches| batches.len() > MAX_ENDED_BATCH_COUNT)
         });
-        let max_length = MIN_LOG_LENGTH_PER_SNAPSHOT.max(*self.snapshot_file_length.lock() / 2);
-        // Only a snapshot in format 7 moves a migrated catalog out of memory.
-        let is_migrated = snapshot.progress.log_id.is_some()
-            && old.get_format_version() < FormatVersion::SEVENTH
-            && new.get_format_version() >= FormatVersion::SEVENTH;
-        is_migrated
-            || has_ended_publication
-            || self
-                .log
-                .estimate_length_from(snapshot.progress.log_id.next_index())
-                > max_length
+        let is_migrated =
+            saved.progress.log_id.is_some() && old.get_format_version() < FormatVersion::SEVENTH;
+        new.get_format_version() >= FormatVersion::SEVENTH
+            && applied.progress.log_id > saved.progress.log_id
+            && (is_migrated || has_ended_publication || self.is_log_longer(&saved, 0))
+    }
+
+    /// Writes the snapshot file, and returns its state. Repeats a failed write.
+    pub async fn save_state(self: &Arc<Self>) -> io::Result<Arc<Applied>> {
+        loop {
+            let store = self.clone();
+            match spawn_blocking(move || store.save_snapshot()).await? {
+                Ok(applied) => return Ok(applied),
+                Err(error) => self.directory.report_write_error(SNAPSHOT_FILE, &error),
+            }
+            tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+        }
     }
 
     pub(super) fn has_saved_pages(&self) -> bool {
         !self.saved_manifests.lock().is_empty()
     }
 
-    fn record_file_length(&self, length: u64) {
+    fn record_snapshot_file(&self, applied: Arc<Applied>, length: u64) {
         let page_length = self.pages.get_current().store.get_statistics().stored_size;
-        *self.snapshot_file_length.lock() = length;
+        let replaced = std::mem::replace(
+            &mut *self.snapshot_file.lock(),
+            SnapshotFile { applied, length },
+        );
+        drop(replaced);
         *self.directory.removal_length.lock() = (length + page_length).min(MAX_REMOVAL_LENGTH);
     }
 
@@ -238,7 +282,7 @@ impl StateStore {
             result => result?,
         };
         let length = file.metadata()?.len();
-        let applied = Arc::new(match read_snapshot(&file)? {
+        let applied = Arc::new(match read_snapshot::<SavedPages>(&file)? {
             (progress, SnapshotContent::Whole(catalog)) => {
                 Applied::from_snapshot(progress, catalog)
             }
@@ -251,7 +295,7 @@ impl StateStore {
                 Applied::from_snapshot(progress, Arc::new(catalog))
             }
         });
-        self.record_file_length(length);
+        self.record_snapshot_file(applied.clone(), length);
         *self.snapshot.lock() = applied.clone();
         self.set_applied(applied);
         Ok(())
@@ -310,7 +354,7 @@ impl StateStore {
                 }
             })?;
             let content = match &pinned {
-                Some(pinned) => SnapshotContent::Paged(PagedState {
+                Some(pinned) => SnapshotContent::Paged(SavedPages {
                     store_number: number,
                     manifest: pinned.manifest.clone(),
                 }),
@@ -325,7 +369,7 @@ impl StateStore {
         }
         directory.handle.sync_all()?;
         saved_manifests.drain(..replaced_count);
-        self.record_file_length(length);
+        self.record_snapshot_file(applied.clone(), length);
         if let Err(error) = self.pages.remove_earlier_stores(number) {
             tracing::warn!("cannot delete an unused page store of the catalog: {error}");
         }
@@ -424,14 +468,7 @@ impl RaftSnapshotBuilder<Types> for Arc<StateStore> {
     type SnapshotData = Arc<Applied>;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Arc<Applied>>> {
-        let applied = loop {
-            let store = self.clone();
-            match spawn_blocking(move || store.save_snapshot()).await? {
-                Ok(applied) => break applied,
-                Err(error) => self.directory.report_write_error(SNAPSHOT_FILE, &error),
-            }
-            tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
-        };
+        let applied = self.save_state().await?;
         // A snapshot may have been installed, or the state cleared, in the meantime.
         let (mut snapshot, log_id) = (self.snapshot.lock(), applied.progress.log_id);
         if (snapshot.progress.log_id..=self.get_applied().progress.log_id).contains(&log_id) {
