@@ -26,7 +26,7 @@ impl Replicator {
         };
         let watch_disk = async {
             loop {
-                sleep(DISK_CHECK_INTERVAL).await;
+                splitkey_link::wait_for_tick(DISK_CHECK_INTERVAL).await;
                 report_state();
             }
         };

@@ -61,7 +61,7 @@ struct Removal {
 pub(super) async fn expire_periodically(replicator: Replicator) {
     let mut expirer = Expirer::default();
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
         if let Err(error) = expirer.expire_due_items(&replicator).await {
             tracing::info!("expiry is postponed: {error:#}");
         }

@@ -73,9 +73,10 @@ impl Replicator {
 
 pub(super) async fn confirm_periodically(replicator: Replicator) {
     let mut checked_inputs = None;
-    let mut interval = CHECK_INTERVAL;
+    let mut pause = Duration::ZERO;
     loop {
-        tokio::time::sleep(interval).await;
+        let earliest_time = tokio::time::Instant::now() + pause;
+        tokio::time::sleep_until(splitkey_link::get_next_tick(CHECK_INTERVAL, earliest_time)).await;
         let started_at = Instant::now();
         let state = replicator.0.catalog.subscribe().borrow().clone();
         let blobs = Vec::from_iter(state.iter_unconfirmed_blobs());
@@ -85,7 +86,7 @@ pub(super) async fn confirm_periodically(replicator: Replicator) {
             state.get_expiry_version(),
             replicator.0.store.get_commit_count(),
         ));
-        interval = CHECK_INTERVAL.max(SEARCH_PAUSE_FACTOR * started_at.elapsed());
+        pause = SEARCH_PAUSE_FACTOR * started_at.elapsed();
         if inputs != checked_inputs && !blobs.is_empty() {
             match confirm_stored_blobs(&replicator, blobs, state).await {
                 Ok(()) => checked_inputs = inputs,

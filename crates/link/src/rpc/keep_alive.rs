@@ -19,6 +19,9 @@ use parking_lot::Mutex;
 
 use crate::tcp_option::get_tcp_info;
 
+/// Sleeps end at multiples of this, so that idle connections share their wake-ups.
+const RESOLUTION: Duration = Duration::from_millis(250);
+
 /// Its sleeps last for as long as the socket makes progress.
 pub(super) struct ProgressTimer(Arc<OwnedFd>);
 
@@ -60,7 +63,8 @@ impl Future for ProgressSleep {
 async fn wait_for_silence(socket: Arc<OwnedFd>, duration: Duration) -> io::Result<()> {
     let (mut previous, mut delay) = (get_tcp_info(&socket)?, duration);
     while !delay.is_zero() {
-        tokio::time::sleep(delay).await;
+        let earliest_time = tokio::time::Instant::now() + delay;
+        tokio::time::sleep_until(crate::get_next_tick(RESOLUTION, earliest_time)).await;
         let current = get_tcp_info(&socket)?;
         let had_backlog = previous.tcpi_notsent_bytes > 0 || previous.tcpi_unacked > 1;
         delay = if had_backlog && current.tcpi_bytes_acked > previous.tcpi_bytes_acked {

@@ -40,6 +40,9 @@ use crate::{
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the timeout of one exchange.
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(5);
+/// More peers take turns, so that an idle origin's cost does not grow with their number. Each passes on
+/// the histories of all.
+const MAX_PEERS_PER_EXCHANGE: usize = 4;
 
 pub struct Reporter {
     pub name: String,
@@ -215,16 +218,22 @@ impl Reporter {
     async fn exchange_periodically(self: Arc<Self>) {
         let mut views = self.catalog.subscribe_cluster();
         let mut copied_names = BTreeSet::new();
-        loop {
+        for round in rand::random::<u16>() as usize.. {
             let members = views.borrow_and_update().members.clone();
             let peers = members.iter().map(|member| &member.endpoint);
-            let exchanges =
-                Vec::from_iter(peers.filter(|peer| peer.name != self.name).map(|peer| {
-                    let needs_edges = !copied_names.contains(&peer.name);
-                    timeout(EXCHANGE_INTERVAL, self.copy_from_peer(peer, needs_edges))
-                }));
+            let peers = peers.filter(|peer| peer.name != self.name).enumerate();
+            let turn_count = members
+                .len()
+                .saturating_sub(1)
+                .div_ceil(MAX_PEERS_PER_EXCHANGE);
+            let exchanges = Vec::from_iter(peers.filter_map(|(index, peer)| {
+                let needs_edges = !copied_names.contains(&peer.name);
+                (needs_edges || (index + round).is_multiple_of(turn_count))
+                    .then(|| timeout(EXCHANGE_INTERVAL, self.copy_from_peer(peer, needs_edges)))
+            }));
             copied_names.extend(join_all(exchanges).await.into_iter().flatten().flatten());
-            if let Ok(Err(_)) = timeout(EXCHANGE_INTERVAL, views.changed()).await {
+            let time = splitkey_link::get_next_tick(EXCHANGE_INTERVAL, tokio::time::Instant::now());
+            if let Ok(Err(_)) = tokio::time::timeout_at(time, views.changed()).await {
                 return;
             }
         }
