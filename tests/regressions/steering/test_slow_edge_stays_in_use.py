@@ -120,14 +120,14 @@ def mount_cache(cluster, edge):
 @pytest.mark.bug("H230")
 @pytest.mark.parametrize("fault", ["cpu", "loss", "link", "idle link", "partition", "slow disk", "hung disk"])
 def test_slow_edge_is_left_and_named(fault):
-    run_commands("ip link set lo mtu 1500")
+    run_commands("ip link set lo mtu 1500 gso_max_segs 1")
     settings = ["relay.workers=2", "cache.memory_size=4MiB"]
     with Cluster(edge_count=4, edge_settings=settings) as cluster, contextlib.ExitStack() as stack:
         slow_edge, *healthy_edges = cluster.edges
         files = {f"/{index}.deb": create_content(index, 200_000) for index in range(100)}
         cold_files = {f"/cold/{index}": create_content(index, 100) for index in range(1000)}
         cold_paths = itertools.cycle(cold_files)
-        cluster.publish_files(files | cold_files | {"/image": create_content("image", MIB)})
+        cluster.publish_files(files | cold_files | {"/image": create_content("image", 400_000)})
         disk_process = mount_cache(cluster, slow_edge) if "disk" in fault else None
         edge_process = start_edges(cluster)
         server = DnsServer(cluster).start_server()
