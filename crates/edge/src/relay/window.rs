@@ -15,7 +15,8 @@ pub(super) const TARGET_TAG_UTILIZATION: f64 = 0.2;
 const SURGE_TIME_CONSTANT: Duration = Duration::from_secs(2);
 /// A count of connections above this multiple of its mean, plus [`SURGE_MARGIN`], is a surge.
 const SURGE_FACTOR: f64 = 1.25;
-const SURGE_MARGIN: f64 = 16.0;
+/// One origin takes this many handshakes in 40 ms. With 16, daily bursts spread a third of light load.
+const SURGE_MARGIN: f64 = 256.0;
 
 /// Returns each origin's part of a full weight, from 0 to 1, for `utilizations` in rank order.
 ///
@@ -78,8 +79,8 @@ mod tests {
     fn only_a_sudden_rise_of_the_connection_count_is_a_surge() {
         let start_time = Instant::now();
         let mut detector = SurgeDetector::new(start_time);
-        let surge_count = (1..=100).filter(|count| detector.detect_surge(*count, start_time));
-        assert_eq!(surge_count.count(), 84);
+        let surge_count = (1..=1000).filter(|count| detector.detect_surge(*count, start_time));
+        assert_eq!(surge_count.count(), 744);
         for step in 0..2000 {
             let now = start_time + Duration::from_millis(10 * step);
             let is_surge = detector.detect_surge(1000 + step as usize % 100, now);

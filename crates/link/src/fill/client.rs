@@ -24,10 +24,13 @@ use tokio::{
 use super::{
     SegmentRequest, SegmentResponse,
     cipher::{FrameCipher, FrameKind, HEADER_LENGTH, Header, TAG_LENGTH},
+    distance::DISTANCE_MARGIN,
     message::{Message, Request, decode_status},
     server::QUEUED_FRAME_COUNT,
 };
-use crate::{ClientStream, Credentials, Endpoint, Protocol, Role, rpc::Error};
+use crate::{
+    ClientStream, Credentials, Endpoint, Protocol, Role, rpc::Error, tcp_option::get_tcp_info,
+};
 
 /// Takes small frames in one read. The rest of a longer payload is read in place.
 const READ_BUFFER_SIZE: usize = 16 << 10;
@@ -115,7 +118,7 @@ impl Client {
         })
     }
 
-    /// Opens the connection, and receives `padding_length` bytes on it.
+    /// Opens the connection, and receives `padding_length` bytes on it unless the peer is near.
     pub async fn open_connection(&self, endpoint: &Endpoint, role: Role, padding_length: usize) {
         let request = match padding_length {
             0 => Request::Ping,
@@ -212,19 +215,22 @@ impl Connection {
         // The server sends nothing between its Finished and its first response.
         let (socket, session) = stream.into_inner();
         let cipher = FrameCipher::from_session(&session)?;
+        let round_trip = Duration::from_micros(get_tcp_info(&socket)?.tcpi_min_rtt.into());
         let (reader, writer) = tokio::io::split(socket);
         tokio::select! {
             biased;
-            result = self.write_requests(writer, session, commands) => result,
+            result = self.write_requests(writer, session, commands, round_trip) => result,
             result = self.read_responses(reader, cipher) => result,
         }
     }
 
+    /// `round_trip` is the kernel's measurement.
     async fn write_requests(
         &self,
         mut socket: impl AsyncWrite + Unpin,
         mut session: ClientConnection,
         commands: &mut CommandReceiver,
+        round_trip: Duration,
     ) -> io::Result<()> {
         session.set_buffer_limit(None);
         let mut ticks = tokio::time::interval(Duration::from_secs(1));
@@ -239,7 +245,13 @@ impl Connection {
                     return Ok(());
                 },
             }
-            for (message, sender) in batch.drain(..) {
+            for (mut message, sender) in batch.drain(..) {
+                // Processes that wait for a CPU seem distant to each other, but have no slow start to hide.
+                if matches!(message.request, Some(Request::Padding { .. }))
+                    && round_trip < DISTANCE_MARGIN / 2
+                {
+                    message.request = Some(Request::Ping);
+                }
                 message.encode(&mut buffer);
                 let response =
                     (message.request.zip(sender)).map(|(request, sender)| AwaitedResponse {

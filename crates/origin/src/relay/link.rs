@@ -3,13 +3,16 @@
 use std::{
     collections::{HashMap, VecDeque},
     ops::RangeInclusive,
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use splitkey_link::frame::{
     ConnectionId, FULL_PONG, FrameError, HostExpiry, LINK_ID, LINK_OUTAGE_TIMEOUT,
     MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OriginDemand, OriginFrame, OriginLoad,
 };
+use splitkey_link::{Rate, RateLimiter};
 use splitkey_tagging::TagHandle;
 use splitkey_tls::SiteCertificates;
 
@@ -41,6 +44,10 @@ const MIN_LATENCY_CHANGE: Duration = Duration::from_millis(5);
 
 /// Each `Padding` frame is twice as long as the last, as the congestion window is in slow start.
 const PADDING_LENGTHS: RangeInclusive<usize> = 16 << 10..=256 << 10;
+
+/// Of all workers. A large fleet would otherwise ask for gigabytes after each restart.
+static PADDED_LINKS: LazyLock<Mutex<RateLimiter>> =
+    LazyLock::new(|| Mutex::new(RateLimiter::new(Rate::new(2, 128), Instant::now())));
 
 /// Why a link must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -198,6 +205,7 @@ impl Link {
         let (length, peer) = (self.next_padding_length, &mut self.peer);
         if PADDING_LENGTHS.contains(&length)
             && !peer.output.is_congested
+            && (length > *PADDING_LENGTHS.start() || PADDED_LINKS.lock().try_record_event(now))
             && (peer.share).try_admit_push(length, peer.output.get_unsent().len(), now)
         {
             self.next_padding_length *= 2;

@@ -31,7 +31,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         for (index, link) in &mut self.links {
             let is_comparable = link.is_comparable();
             let link_evidence = &mut link.candidate.evidence;
-            link_evidence.verdict.take_if(|_| !is_comparable);
             confirmed_indexes.extend(link_evidence.is_confirmed_outlier().then_some(index));
             evidence.extend(is_comparable.then_some(link_evidence));
         }

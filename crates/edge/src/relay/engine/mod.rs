@@ -182,15 +182,20 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         self.literal_buffer = Some(output);
         let link = &self.links[link_index];
-        if link.candidate.evidence.needs_trial() && link.is_comparable() {
-            self.outlier_detector.request_trial(now);
+        if link.is_comparable() {
+            (self.outlier_detector).examine_link(&link.candidate.evidence, now);
         }
         Ok(())
     }
 
     /// Tells a link what the process knows about its origin.
     pub(super) fn set_origin(&mut self, link_index: usize, origin: OriginProfile) {
-        self.links[link_index].candidate.origin = origin;
+        // A slow origin's link may fall silent, and be replaced for that.
+        let candidates = self.links.iter().map(|(_, link)| &link.candidate);
+        let verdict = (candidates.filter(|candidate| candidate.origin.name == origin.name))
+            .find_map(|candidate| candidate.evidence.verdict);
+        let candidate = &mut self.links[link_index].candidate;
+        (candidate.origin, candidate.evidence.verdict) = (origin, verdict);
     }
 
     /// Returns the health of the best link.

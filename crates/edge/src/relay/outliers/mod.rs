@@ -23,6 +23,9 @@ const LONG_STALL_DURATION: Duration = Duration::from_millis(500);
 const SUSPECT_STALL_COUNT: u32 = 3;
 /// With this many, it loses its open ones too.
 const CONFIRMED_STALL_COUNT: u32 = 6;
+/// An outlier is cleared only after this many samples, plus [`STALL_SAMPLE_WEIGHT`] for each stall.
+const MIN_SAMPLE_COUNT: u32 = 5;
+const STALL_SAMPLE_WEIGHT: u32 = 20;
 /// An outlier has at least this multiple of the median of the other links' stalls or disk delays.
 const OUTLIER_FACTOR: u32 = 4;
 /// Added to that multiple of the disk delays.
@@ -45,6 +48,7 @@ const MAX_RETRIAL_DELAY: Duration = Duration::from_secs(16);
 #[derive(Clone, Default)]
 pub(super) struct LinkEvidence {
     /// Since the start of the last trial.
+    sample_count: u32,
     stall_count: u32,
     stall_time: Duration,
     has_new_stall: bool,
@@ -61,6 +65,7 @@ pub(super) struct Verdict {
 impl LinkEvidence {
     /// Records that no byte arrived for `silence` while a ping was unanswered.
     pub fn record_silence(&mut self, silence: Duration, round_trip: Duration) {
+        self.sample_count += 1;
         if silence >= round_trip + round_trip / 4 + MIN_STALL_DURATION {
             self.stall_count += 1 + u32::from(silence - round_trip >= LONG_STALL_DURATION);
             self.stall_time += silence - round_trip;
@@ -77,7 +82,7 @@ impl LinkEvidence {
     }
 
     /// Whether there is evidence that a trial has yet to examine.
-    pub fn needs_trial(&self) -> bool {
+    fn needs_trial(&self) -> bool {
         !self.is_confirmed_outlier() && (self.has_new_stall || self.disk_delay > DISK_DELAY_MARGIN)
     }
 
@@ -139,9 +144,11 @@ impl OutlierDetector {
         self.deadline
     }
 
-    /// Call it when a link [needs a trial](LinkEvidence::needs_trial).
-    pub fn request_trial(&mut self, now: Instant) {
-        if self.trial.is_none() {
+    /// Schedules a trial if `link` needs one. Call it after each input of a link that trials include.
+    pub fn examine_link(&mut self, link: &LinkEvidence, now: Instant) {
+        // A link that the last trial did not include may have kept its verdict.
+        let lacks_retrial = link.verdict.is_some() && self.deadline.is_none();
+        if self.trial.is_none() && (link.needs_trial() || lacks_retrial) {
             let time = self.resume_time.max(now);
             self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
         }
@@ -152,7 +159,7 @@ impl OutlierDetector {
         let trial = self.trial.get_or_insert_with(|| {
             // Only what all links were tested for alike may count.
             for link in &mut *links {
-                (link.stall_count, link.stall_time) = (0, Duration::ZERO);
+                (link.sample_count, link.stall_count, link.stall_time) = (0, 0, Duration::ZERO);
             }
             Trial {
                 start_time: now,
@@ -169,9 +176,14 @@ impl OutlierDetector {
             let others = (links.iter().enumerate()).filter(|(other, _)| *other != index);
             let others = Vec::from_iter(others.map(|(_, other)| &**other));
             let verdict = links[index].find_verdict(&others, now - trial.start_time);
-            // An outlier is cleared only by a whole trial.
+            // An outlier is cleared only by a whole trial. Its link may have been silent for part of this one.
+            let is_tested = links.len() < 2
+                || links[index].sample_count
+                    >= MIN_SAMPLE_COUNT + STALL_SAMPLE_WEIGHT * links[index].stall_count;
             let get_rank = |verdict: Option<Verdict>| verdict.map(|verdict| verdict.is_confirmed);
-            if has_ended || get_rank(verdict) > get_rank(links[index].verdict) {
+            if has_ended && (is_tested || verdict.is_some())
+                || get_rank(verdict) > get_rank(links[index].verdict)
+            {
                 links[index].verdict = verdict.map(|verdict| Verdict {
                     is_confirmed: verdict.is_confirmed || links[index].is_confirmed_outlier(),
                     ..verdict

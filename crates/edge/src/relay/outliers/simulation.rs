@@ -53,9 +53,7 @@ impl Worker {
             for (link, ping) in self.links.iter_mut().zip(&mut self.pings) {
                 if let Some((start, end)) = ping.take_if(|(_, end)| *end <= self.millisecond) {
                     link.record_silence(Duration::from_millis(end - start), Duration::ZERO);
-                    if link.needs_trial() {
-                        self.detector.request_trial(now);
-                    }
+                    self.detector.examine_link(link, now);
                 }
             }
             let is_probing = self.detector.get_deadline().is_some_and(|time| time <= now)
