@@ -4,13 +4,13 @@ use std::{
     fs,
     process::Command,
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use splitkey_harness::{
-    Cluster, ClusterOptions, Node, RunCommand, create_faketime_command, remove_faketime_files,
-    wait_until,
+    Cluster, ClusterOptions, Mode, Node, Response, RunCommand, create_faketime_command,
+    remove_faketime_files, wait_until,
 };
 
 use crate::{Source, fetch_text, run_admin};
@@ -106,48 +106,102 @@ fn delete_after_counts_from_the_commit_whatever_the_publishers_clock() -> Result
     Ok(())
 }
 
-#[test]
-fn commits_wait_while_dates_are_an_hour_ahead_and_still_succeed() -> Result<()> {
-    let cluster = Cluster::start(1, 1)?;
-    let source = Source::create(&cluster, &[("file", "1")])?;
-    restart_with_clock_offset(&cluster, &cluster.origins[0], "+2h")?;
-    shift_clock(&source.create_command(""), "+2h").run_checked()?;
+fn parse_date(response: &Response) -> Result<Option<SystemTime>> {
+    let text = response.get_header("last-modified");
+    Ok(text.map(httpdate::parse_http_date).transpose()?)
+}
+
+/// Returns the date of `path` once it has one.
+fn wait_for_date(cluster: &Cluster, path: &str) -> Result<SystemTime> {
+    let mut date = None;
+    wait_until("the date is released", || {
+        date = (cluster
+            .get(0, path)
+            .and_then(|response| parse_date(&response)))
+        .ok()
+        .flatten();
+        date.is_some()
+    })?;
+    date.context("no date")
+}
+
+/// Publishes `source` while the origin's and the publisher's clocks have `offset`.
+fn publish_ahead(cluster: &Cluster, source: &Source, options: &str, offset: &str) -> Result<()> {
+    restart_with_clock_offset(cluster, &cluster.origins[0], offset)?;
+    shift_clock(&source.create_command(options), offset).run_checked()?;
     cluster.origins[0].restart()?;
-    cluster.wait_until_serving(0)?;
+    cluster.wait_until_serving(0)
+}
+
+#[test]
+fn dates_that_a_wrong_clock_has_set_still_increase_and_reach_no_other_archive() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("file", "0")])?;
+    source.publish("--prefix other")?;
+    source.publish("--prefix ahead")?;
+    source.write_file("file", "1")?;
+    publish_ahead(&cluster, &source, "--prefix ahead", "+2h")?;
+    let earlier_date = wait_for_date(&cluster, "/ahead/")?;
 
     source.write_file("file", "2")?;
-    let start = Instant::now();
-    source.publish("")?;
-    assert!(start.elapsed() >= Duration::from_secs(2));
-    assert_eq!(fetch_text(&cluster, "/file")?, "2");
+    source.publish("--prefix ahead")?;
+    assert_eq!(fetch_text(&cluster, "/ahead/file")?, "2");
+    assert!(wait_for_date(&cluster, "/ahead/")? > earlier_date);
+    source.publish("--prefix other")?;
+    for path in ["/other/", "/other/file"] {
+        let date = parse_date(&cluster.get(0, path)?)?.context("no date")?;
+        assert!(date < SystemTime::now() + Duration::from_secs(10), "{path}");
+    }
     Ok(())
 }
 
 #[test]
-fn concurrent_publishers_keep_dates_within_an_hour_of_the_clock() -> Result<()> {
+fn burst_keeps_dates_within_a_minute_and_no_validator_matches_other_content() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
-    // Stands for a burst of 3,600 publishes.
-    restart_with_clock_offset(&cluster, &cluster.origins[0], "+3599")?;
-    let source = Source::create(&cluster, &[("file", "1")])?;
-    shift_clock(&source.create_command("--prefix first"), "+3599").run_checked()?;
-    cluster.origins[0].restart()?;
-    cluster.wait_until_serving(0)?;
-
-    let publish_and_measure_lead = |index| {
-        source.publish(&format!("--prefix archive-{index}"))?;
-        let listing = cluster.get(0, "/")?;
-        let date =
-            httpdate::parse_http_date(listing.get_header("last-modified").context("no date")?)?;
-        anyhow::Ok(date.duration_since(SystemTime::now())?)
-    };
-    thread::scope(|scope| {
-        let publishers = Vec::from_iter(
-            (0..10).map(|index| scope.spawn(move || publish_and_measure_lead(index))),
-        );
-        for publisher in publishers {
-            let lead = publisher.join().unwrap()?;
-            assert!(lead <= Duration::from_secs(3600), "{lead:?}");
+    let source = Source::create(&cluster, &[("file", "0")])?;
+    source.publish("--prefix busy")?;
+    source.write_file("file", "1")?;
+    // Stands for a burst of 60 publishes.
+    publish_ahead(&cluster, &source, "--prefix busy", "+60")?;
+    let mut client = cluster.connect(0, Mode::Sha256)?;
+    // The validators of all earlier responses, by path.
+    let mut conditions = ["/busy/", "/busy/file"].map(|path| (path, Vec::<(&str, String)>::new()));
+    let (mut version, mut undated_count) = (1, 0);
+    while undated_count < 10 {
+        version += 1;
+        // The listing shows the size.
+        source.write_file("file", "x".repeat(version))?;
+        source.publish("--prefix busy")?;
+        for (path, conditions) in &mut conditions {
+            for (name, value) in conditions.iter().rev().take(8) {
+                assert_eq!(
+                    client.get(path, &[(name, value)])?.status,
+                    200,
+                    "{path}, {value}"
+                );
+            }
+            let response = client.get(path, &[])?;
+            let date = parse_date(&response)?;
+            assert!(date.is_none_or(|date| date <= SystemTime::now() + Duration::from_secs(61)));
+            undated_count += usize::from(date.is_none());
+            for (field, name) in [
+                ("etag", "If-None-Match"),
+                ("last-modified", "If-Modified-Since"),
+            ] {
+                conditions.extend(response.get_header(field).map(|value| (name, value.into())));
+            }
         }
-        Ok(())
-    })
+        // A machine that publishes less than once a second never withholds a date.
+        if version == 200 {
+            break;
+        }
+    }
+    let date = httpdate::fmt_http_date(wait_for_date(&cluster, "/busy/file")?);
+    assert_eq!(
+        client
+            .get("/busy/file", &[("If-Modified-Since", &date)])?
+            .status,
+        304
+    );
+    Ok(())
 }
