@@ -222,12 +222,19 @@ define_requests! {
     "skipped-generations": CountSkippedGenerations { first_generation: u64, last_generation: u64 } -> u64;
     /// Origins of release 0.4.0 lack this request and the next three.
     "clock": GetClock {} -> CatalogClock;
-    /// Returns every archive, the root included.
-    "last-publishes": GetLastPublishes {} -> BTreeMap<CatalogPath, Option<LastPublish>>;
+    /// Returns every archive, the root included, as of `generation` or later.
+    "last-publishes": GetLastPublishes { generation: u64 } -> BTreeMap<CatalogPath, Option<LastPublish>>;
     "archive-summaries": GetArchiveSummaries {} -> Vec<ArchiveSummary>;
     "generation-archives": GetGenerationArchives { generation: u64 } -> GenerationArchives;
     /// Tells whether uploads go to a bucket. Release 0.4.0 lacks it.
     "writes-to-bucket": WritesToBucket {} -> bool;
+    /// Tells whether every commit after `generation` is known not to overlap `prefix`. Without a prefix, any
+    /// commit counts. Origins of release 0.4.0 lack this request.
+    "unchanged-since": IsUnchangedSince { generation: u64, prefix: Option<CatalogPath> } -> bool;
+    /// Like [`GetTakedowns`], as of `generation` or later. Origins of release 0.4.0 lack this request.
+    "takedowns-since": GetTakedownsSince { generation: u64 } -> BTreeSet<BlobRef>;
+    /// Like `begin` and then [`Stage`] of the first batch, in one log entry. It needs catalog format 7.
+    "begin-staged": BeginStaged { begin: BeginScoped, changes: Arc<[Change]> } -> u64;
 }
 
 impl FindAbsent {

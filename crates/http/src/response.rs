@@ -51,6 +51,8 @@ pub struct Response {
     pub body: Body,
     /// The response must not start without a `Digest` field, and the catalog lacks the blob's SHA-256.
     pub needs_digest: bool,
+    /// A commit in progress may change it, so it needs a state that [covers](splitkey_catalog::FreshState::covers_open_changes) that.
+    pub is_affected_by_open_change: bool,
     /// The response must not start without the `Content-Type` of [`super::detect_manifest_type`].
     pub needs_manifest_type: bool,
     /// The normalized path below the host's root, with the name of the index file if that is served. It is
@@ -84,6 +86,7 @@ impl Response {
             status,
             body,
             needs_digest: false,
+            is_affected_by_open_change: false,
             needs_manifest_type: false,
             catalog_path: Vec::new(),
             client: Capabilities::empty(),

@@ -53,7 +53,8 @@ impl Site {
         self.unix_time = unix_time;
     }
 
-    /// `state` proves that a read barrier began after the request arrived.
+    /// `state` proves that a read barrier began after the request arrived. The caller must check
+    /// [`Response::is_affected_by_open_change`].
     pub fn create_response(&mut self, request: &Request, state: &FreshState) -> Response {
         self.select_response(request, state)
     }
@@ -135,11 +136,13 @@ impl Site {
             client: self.resolve_capabilities(request, &rules),
             host: &request.host,
             state,
+            is_affected_by_open_change: &Default::default(),
             rules,
             target,
         };
         let mut response = selection.create_response();
         response.client = selection.client;
+        response.is_affected_by_open_change = selection.is_affected_by_open_change.get();
         if response.catalog_path.is_empty() {
             response.catalog_path = match settings.get_root(&request.host) {
                 "" => selection.target.path,

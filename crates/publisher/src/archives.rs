@@ -44,7 +44,13 @@ impl Archives {
 
 impl Planner<'_> {
     pub(super) async fn list_archives(self) -> Result<Archives> {
-        let archives = match self.session.call(GetLastPublishes {}).await {
+        let archives = match self
+            .session
+            .call(GetLastPublishes {
+                generation: self.generation,
+            })
+            .await
+        {
             // An origin of release 0.4.0 knows no last publishes.
             Err(error) if error.is_unknown_route() => {
                 let prefixes = self.session.call(GetArchives {}).await?.into_iter();

@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use rayon::prelude::*;
-use splitkey_admin_api::publishing::{GetDirectoryHashes, GetTakedowns, hash_directory};
+use splitkey_admin_api::publishing::{GetDirectoryHashes, hash_directory};
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_store::BlobRef;
 
@@ -51,7 +51,7 @@ impl Planner<'_> {
             hasher,
             checks_copies,
             blobs_to_upload: HashSet::new(),
-            takedowns: self.session.call(GetTakedowns {}).await?,
+            takedowns: self.list_takedowns().await?,
         };
         let result = comparer.compare_root().await;
         comparer.hasher.finish_scan(result.is_ok());

@@ -284,7 +284,10 @@ impl Planner<'_> {
             return Err(PublishError::InvalidRequest(message.into()));
         }
         let removed = self.find_entries(self.generation, paths).await?;
-        Ok(convert_to_removals(self.add_descendants(removed).await?).collect())
+        Ok(Plan {
+            compared_paths: paths.to_vec(),
+            ..convert_to_removals(self.add_descendants(removed).await?).collect()
+        })
     }
 
     /// Reads the published children of `directories`: all of them, or those that the source has or skips.

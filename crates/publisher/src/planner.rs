@@ -1,10 +1,14 @@
 //! The queries with which a plan reads one generation.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::{
-    CatalogClock, CountSkippedGenerations, GetClock, GetCommitTime, GetProvenances, Scope,
+    CatalogClock, CountSkippedGenerations, GetClock, GetCommitTime, GetProvenances, GetTakedowns,
+    GetTakedownsSince, IsUnchangedSince, Scope,
 };
 use splitkey_catalog::state::{CatalogPath, Content, Entry, Escaped};
+use splitkey_store::BlobRef;
 
 use super::{
     PublishError, Result, Session,
@@ -64,6 +68,28 @@ impl Planner<'_> {
         if expected == current {
             return Ok(());
         }
+        let request = IsUnchangedSince {
+            generation: expected,
+            prefix: prefix.cloned(),
+        };
+        let is_unchanged = match self.session.call(request).await {
+            Err(error) if error.is_unknown_route() => {
+                self.has_only_disjoint_commits(expected, prefix).await?
+            }
+            result => expected < current && result?,
+        };
+        is_unchanged
+            .then_some(())
+            .ok_or(PublishError::Conflict { expected, current })
+    }
+
+    /// Answers [`IsUnchangedSince`] from the retained generations of an origin of release 0.4.0.
+    async fn has_only_disjoint_commits(
+        self,
+        expected: u64,
+        prefix: Option<&CatalogPath>,
+    ) -> Result<bool> {
+        let current = self.generation;
         let provenances = self
             .session
             .call(GetProvenances {
@@ -80,11 +106,16 @@ impl Planner<'_> {
             last_generation: current,
         };
         let skipped_count = self.session.call(request).await?;
-        let is_unchanged = prefix.is_some()
-            && current.checked_sub(expected) == Some(disjoint_count + skipped_count);
-        is_unchanged
-            .then_some(())
-            .ok_or(PublishError::Conflict { expected, current })
+        Ok(prefix.is_some()
+            && current.checked_sub(expected) == Some(disjoint_count + skipped_count))
+    }
+
+    pub(super) async fn list_takedowns(self) -> Result<BTreeSet<BlobRef>> {
+        let generation = self.generation;
+        match self.session.call(GetTakedownsSince { generation }).await {
+            Err(error) if error.is_unknown_route() => self.session.call(GetTakedowns {}).await,
+            result => result,
+        }
     }
 
     /// Fails if any of `paths` is absent.

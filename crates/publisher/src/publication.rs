@@ -10,9 +10,9 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use splitkey_admin_api::{
     pack,
     publishing::{
-        Abandon, Abort, BeginScoped, Call, CheckLogSpace, CheckSpace, Commit, FindMissing,
-        GetCapabilities, GetFormatVersion, GetGeneration, GetTakedowns, Prefetch, Replicate, Stage,
-        get_unix_time, split_changes,
+        Abandon, Abort, BeginScoped, BeginStaged, Call, CheckLogSpace, CheckSpace, Commit,
+        FindMissing, GetCapabilities, GetFormatVersion, GetGeneration, GetTakedowns, Prefetch,
+        Replicate, Stage, get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{
@@ -143,7 +143,7 @@ impl Publication<'_> {
     ) -> Result<()> {
         let session = self.session;
         let (generation, _) = tokio::try_join!(
-            session.call(GetGeneration {}),
+            session.read_base_generation(),
             session.call(GetCapabilities {})
         )?;
 
@@ -226,23 +226,28 @@ impl Publication<'_> {
         let (prefix, is_archive) = (self.request.prefix.clone(), self.request.is_archive);
         let named_archive =
             (self.archive.clone()).filter(|archive| Some(archive) != prefix.as_ref());
-        let begin = async || {
-            let (time, prefix) = (get_unix_time(), prefix.clone());
-            session
-                .call(BeginScoped {
-                    id,
-                    time,
-                    prefix,
-                    is_archive,
-                })
-                .await
+        let create_begin = || BeginScoped {
+            id,
+            time: get_unix_time(),
+            prefix: prefix.clone(),
+            is_archive,
         };
-        // An origin would refuse the files only after the preceding batches of removals.
-        if !plan.sources.is_empty() && split_changes(&plan.changes).len() > 1 {
-            session.call(CheckLogSpace {}).await?;
+        let is_one_batch = |changes: &[Change]| split_changes(changes).len() <= 1;
+        let mut records = self.list_records(plan, named_archive).await?;
+        let first_batch =
+            is_one_batch(&plan.changes).then(|| [&plan.changes[..], &records].concat());
+        let is_staged = match first_batch.filter(|changes| is_one_batch(changes)) {
+            Some(changes) => self.begin_staged(create_begin(), changes).await?,
+            None => false,
+        };
+        if !is_staged {
+            // An origin would refuse the files only after the preceding batches of removals.
+            if !plan.sources.is_empty() && !is_one_batch(&plan.changes) {
+                session.call(CheckLogSpace {}).await?;
+            }
+            session.call(create_begin()).await?;
+            self.opened_ids.push(id);
         }
-        begin().await?;
-        self.opened_ids.push(id);
         // A lift conflicts only with the publications that are open.
         if !plan.taken_down_blobs.is_empty() {
             let takedowns = session.call(GetTakedowns {}).await?;
@@ -260,11 +265,15 @@ impl Publication<'_> {
         let renewals = async {
             loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
-                let _ = begin().await;
+                let _ = session.call(create_begin()).await;
             }
         };
         let steps = async {
-            let mut batch_count = self.stage_changes(id, 0, &plan.changes).await?;
+            let mut batch_count = 1;
+            match is_staged {
+                true => records.clear(),
+                false => batch_count = self.stage_changes(id, 0, &plan.changes).await?,
+            }
             if !plan.sources.is_empty() {
                 let upload_start = Instant::now();
                 self.upload_missing(&plan.sources).await?;
@@ -285,7 +294,6 @@ impl Publication<'_> {
                     report.requested_segment_count
                 );
             }
-            let records = self.list_records(plan, named_archive).await?;
             batch_count = self.stage_changes(id, batch_count, &records).await?;
             if !plan.expiring.is_empty() {
                 let changes =
@@ -299,6 +307,18 @@ impl Publication<'_> {
             result = steps => result,
             never = renewals => never,
         }
+    }
+
+    /// Opens a publication with its first batch in one request. Returns `false` if the site cannot do that.
+    async fn begin_staged(&mut self, begin: BeginScoped, changes: Vec<Change>) -> Result<bool> {
+        if !self.supports_archive_records().await? {
+            return Ok(false);
+        }
+        let (id, changes) = (begin.id, changes.into());
+        let result = self.session.call(BeginStaged { begin, changes }).await;
+        // After a conflict or a lost reply it may be open too.
+        self.opened_ids.push(id);
+        result.map(|_| true)
     }
 
     async fn supports_archive_records(&self) -> Result<bool> {
@@ -315,17 +335,14 @@ impl Publication<'_> {
             |change: &Change| matches!(change, Change::Remove(_)) || change.get_entry().is_some();
         let mut records = Vec::from_iter(plan.private_paths.drain(..).map(Change::MarkPrivate));
         let mut newer_records = Vec::from_iter(named_archive.map(Change::NameArchive));
+        let uncompared = plan.uncompared_paths.drain(..).map(Change::MarkUncompared);
+        let compared = plan.compared_paths.drain(..).map(Change::MarkCompared);
         if !plan.changes.iter().any(changes_tree) {
-            records.extend(plan.uncompared_paths.drain(..).map(Change::MarkUncompared));
-            // An option such as --mutable compares its path, even if the source lacks it.
-            let named = (plan.changes.iter())
-                .filter(|change| {
-                    !plan.compared_paths.is_empty() && matches!(change, Change::SetImmutable(..))
-                })
-                .filter_map(Change::get_path);
-            newer_records.extend(
-                (plan.compared_paths.iter().chain(named).cloned()).map(Change::MarkCompared),
-            );
+            records.extend(uncompared);
+            newer_records.extend(compared);
+        } else if self.options.if_generation.is_none() {
+            // `--if-generation` is a condition on the whole prefix, up to the commit.
+            newer_records.extend(uncompared.chain(compared));
         }
         if !newer_records.is_empty() && self.supports_archive_records().await? {
             records.extend(newer_records);

@@ -16,6 +16,7 @@ use splitkey_admin_api::publishing::{
 };
 use splitkey_catalog::state::{CatalogPath, Entry};
 use splitkey_link::{Credentials, Endpoint, rpc};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{PublishError, Result};
@@ -66,6 +67,8 @@ pub struct Session {
     origin_index: AtomicUsize,
     /// How often an unresponsive origin was abandoned.
     failover_count: AtomicU32,
+    /// What the first probe has read, until a command takes it as its base.
+    probed_generation: Mutex<Option<u64>>,
 }
 
 pub(super) fn describe_absent_path(path: &CatalogPath, generation: u64) -> PublishError {
@@ -90,12 +93,21 @@ impl Session {
             origins,
             origin_index: AtomicUsize::new(0),
             failover_count: AtomicU32::new(0),
+            probed_generation: Mutex::default(),
         };
-        if let Some(index) = session
-            .find_responsive_origin(Probe::ReadBarrier, |_| true)
-            .await
-        {
+        let probes = (session.origins.iter().enumerate()).map(async |(index, origin)| {
+            Some((
+                index,
+                session.send_probe(origin, GetGeneration {}).await.ok()?,
+            ))
+        });
+        let first = FuturesUnordered::from_iter(probes)
+            .filter_map(std::future::ready)
+            .next()
+            .await;
+        if let Some((index, generation)) = first {
             session.origin_index.store(index, Ordering::Relaxed);
+            *session.probed_generation.lock().await = Some(generation);
         }
         session
     }
@@ -111,6 +123,7 @@ impl Session {
             origins: self.origins.clone(),
             origin_index: AtomicUsize::new(origin_index),
             failover_count: AtomicU32::new(0),
+            probed_generation: Mutex::default(),
         }
     }
 
@@ -140,20 +153,29 @@ impl Session {
         }
     }
 
-    async fn probe_origin(&self, probe: Probe, origin: &Endpoint) -> Result<()> {
-        match probe {
-            Probe::ReadBarrier => self.send_probe(origin, GetGeneration {}).await,
-            Probe::Liveness => {
-                self.send_probe(origin, FindMissing { blobs: Vec::new() })
-                    .await
-            }
+    /// Returns a generation that includes every command that was confirmed before this session began, and
+    /// after the first call, before this call.
+    pub(super) async fn read_base_generation(&self) -> Result<u64> {
+        let probed = self.probed_generation.lock().await.take();
+        match probed {
+            Some(generation) => Ok(generation),
+            None => self.call(GetGeneration {}).await,
         }
     }
 
-    async fn send_probe<R: Request>(&self, origin: &Endpoint, request: R) -> Result<()> {
+    async fn probe_origin(&self, probe: Probe, origin: &Endpoint) -> Result<()> {
+        match probe {
+            Probe::ReadBarrier => self.send_probe(origin, GetGeneration {}).await.map(drop),
+            Probe::Liveness => (self
+                .send_probe(origin, FindMissing { blobs: Vec::new() })
+                .await)
+                .map(drop),
+        }
+    }
+
+    async fn send_probe<R: Request>(&self, origin: &Endpoint, request: R) -> Result<R::Reply> {
         let call = Call::<R>::default();
-        self.probe_client.invoke(call, origin, &request).await??;
-        Ok(())
+        Ok(self.probe_client.invoke(call, origin, &request).await??)
     }
 
     /// Returns the index of the candidate that answers first, if any answers.

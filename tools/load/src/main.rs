@@ -10,7 +10,9 @@ use clap::Parser;
 use splitkey_harness::{Target, corpus::Corpus};
 use splitkey_load::benchmark::deployed::{DeployedBenchmarkOptions, run_deployed_benchmark};
 use splitkey_load::benchmark::digest::{DigestBenchmarkOptions, run_digest_benchmark};
-use splitkey_load::benchmark::{BenchmarkOptions, failover, fleet, origin, publish, run_benchmark};
+use splitkey_load::benchmark::{
+    BenchmarkOptions, failover, fleet, origin, publish, publish_rate, run_benchmark,
+};
 use splitkey_load::generator::{LoadOptions, LoadProcesses, run_child_process};
 use splitkey_load::report::Report;
 use splitkey_load::tag_load;
@@ -58,6 +60,8 @@ enum Command {
     /// Times publishing through the command line, on three origins
     #[command(subcommand)]
     BenchPublish(publish::Scenario),
+    /// Publishes at a fixed rate into eight origins in four regions, under read load
+    BenchPublishRate(publish_rate::PublishRateOptions),
     /// Measures peer fill and admission on a local fleet. Options override the scenario's defaults
     #[command(args_override_self = true)]
     BenchFleet(Box<fleet::Arguments>),
@@ -151,6 +155,7 @@ fn main() -> Result<()> {
         Command::BenchDeployed(options) => run_deployed_benchmark(&options),
         Command::BenchDigest(options) => run_digest_benchmark(&options),
         Command::BenchPublish(scenario) => publish::run_scenario(scenario),
+        Command::BenchPublishRate(options) => publish_rate::run_publish_rate(&options),
         Command::BenchFleet(arguments) => fleet::run_scenario(&arguments),
         Command::BenchOrigin { scenario } => origin::run_scenario(scenario),
         Command::BenchFailover(options) => failover::run_trials(&options),

@@ -31,7 +31,14 @@ use super::{
 use crate::state::{CatalogState, Command, FormatVersion, Outcome};
 
 /// A catalog state that includes every command confirmed before its read barrier began.
-pub struct FreshState(Arc<Applied>);
+pub struct FreshState(Arc<Applied>, Proof);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Proof {
+    Majority,
+    /// The state may lack the commits of its [open changes](crate::state::OpenChanges).
+    GroupOrMajority,
+}
 
 impl Deref for FreshState {
     type Target = CatalogState;
@@ -46,6 +53,11 @@ impl Deref for FreshState {
 pub struct StateVersion(Option<LogId>);
 
 impl FreshState {
+    /// Whether it may answer a request that one of its open changes affects.
+    pub fn covers_open_changes(&self) -> bool {
+        self.1 == Proof::Majority
+    }
+
     /// Whether this is the state that `version` names. It can err only toward `false`.
     pub fn is_unchanged_since(&self, version: &StateVersion) -> bool {
         self.0.is_unchanged_since(version.0)
@@ -168,7 +180,8 @@ impl Catalog {
     pub fn read_barrier(
         &self,
     ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<> {
-        self.convert_barrier(self.node.barrier.start())
+        (self.convert_barrier(self.node.barrier.start()))
+            .map_ok(|FreshState(applied, _)| FreshState(applied, Proof::Majority))
     }
 
     /// Returns the cluster's identity and members after a read barrier, once their version differs
@@ -182,7 +195,7 @@ impl Catalog {
             .node
             .wait_for_cluster_report(expected, known_version)
             .await?;
-        Ok((report, FreshState(applied)))
+        Ok((report, FreshState(applied, Proof::Majority)))
     }
 
     /// The read barrier of a replica that has stopped: returns its last state if `confirm` does. That must
@@ -193,7 +206,7 @@ impl Catalog {
     ) -> Option<FreshState> {
         let applied = self.node.storage.state.get_applied();
         let is_current = confirm(StateVersion(applied.progress.log_id)).await;
-        is_current.then_some(FreshState(applied))
+        is_current.then_some(FreshState(applied, Proof::Majority))
     }
 
     pub(super) fn convert_barrier<Barrier: Future<Output = BarrierResult> + Send + Unpin>(
@@ -203,7 +216,7 @@ impl Catalog {
         let node = self.node.clone();
         barrier.map(move |applied| {
             let applied = applied.ok_or_else(|| Unavailable(node.describe_unavailability()))?;
-            Ok(FreshState(applied))
+            Ok(FreshState(applied, Proof::GroupOrMajority))
         })
     }
 

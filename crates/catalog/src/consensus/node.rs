@@ -63,6 +63,7 @@ pub struct Node {
     pub awaited_origins: Mutex<Vec<Endpoint>>,
     /// Held by the leader from a `Prepare` to its `Commit`.
     pub change_lock: AsyncMutex<()>,
+    pub change_tracker: super::read_groups::ChangeTracker,
     /// The read groups that did not acknowledge this leader's last `Prepare`.
     pub silent_regions: Mutex<BTreeSet<String>>,
     pub position: SharedPosition,
@@ -113,6 +114,7 @@ impl Node {
             barrier: Arc::new(barrier),
             silence_probes: SilenceProbes::default(),
             change_lock: AsyncMutex::default(),
+            change_tracker: Default::default(),
             silent_regions: Mutex::default(),
             verdicts: Mutex::default(),
             view: watch::Sender::default(),

@@ -94,7 +94,7 @@ impl Selection<'_> {
     fn find_index(&self, root: &str, name: &str, directory_date: u64) -> Option<IndexFile<'_>> {
         let path = [&self.target.path, name.as_bytes()].concat();
         let catalog_path = join_path(root, &path).into_owned();
-        let Resolution::File(mut file) = self.state.resolve(&catalog_path) else {
+        let Resolution::File(mut file) = self.resolve_path(&catalog_path) else {
             return None;
         };
         (file.last_modified, file.changed_at) = (directory_date, directory_date);

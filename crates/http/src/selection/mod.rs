@@ -4,7 +4,7 @@ mod directory;
 mod file;
 mod redirect;
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
 use http::StatusCode;
 use splitkey_catalog::state::{CatalogState, Resolution};
@@ -31,7 +31,10 @@ pub(super) struct Selection<'a> {
     pub client: Capabilities,
     /// That of `request`, or of a redirect's destination.
     pub host: &'a str,
+    /// Paths must be resolved with [`Self::resolve_path`].
     pub state: &'a CatalogState,
+    /// See [`Response::is_affected_by_open_change`].
+    pub is_affected_by_open_change: &'a Cell<bool>,
     pub target: Target<'a>,
     pub rules: Rules<'a>,
 }
@@ -43,13 +46,20 @@ impl Selection<'_> {
         }
         let root = self.settings.get_root(self.host);
         let catalog_path = join_path(root, &self.target.path);
-        match self.state.resolve(&catalog_path) {
+        match self.resolve_path(&catalog_path) {
             Resolution::File(file) => self.serve_file(&catalog_path, file),
             Resolution::Directory(listing) => self.serve_directory(root, listing),
             Resolution::NotFound => {
                 Response::with_message(StatusCode::NOT_FOUND, "The path is not published.")
             }
         }
+    }
+
+    fn resolve_path(&self, catalog_path: &[u8]) -> Resolution {
+        if self.state.is_affected_by_open_change(catalog_path) {
+            self.is_affected_by_open_change.set(true);
+        }
+        self.state.resolve(catalog_path)
     }
 
     /// Returns the selection that the same request would have at another URL.

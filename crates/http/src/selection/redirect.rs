@@ -29,7 +29,7 @@ impl Selection<'_> {
         };
         let (root, destination) = (self.settings.get_root(&host), self.select_url(&host, path));
         let catalog_path = join_path(root, &destination.target.path);
-        let blob = match self.state.resolve(&catalog_path) {
+        let blob = match self.resolve_path(&catalog_path) {
             Resolution::File(file) => Some(file.blob),
             // A directory's URL is always guarded, and its date follows the settings.
             Resolution::Directory(listing) => {

@@ -53,6 +53,8 @@ pub(super) enum Phase {
         state: Arc<FreshState>,
         end: InputOffset,
     },
+    /// For a barrier of the majority, because a commit in progress affects it. That covers the input before `end`.
+    AwaitingMajority { end: InputOffset },
     /// For a blob that this origin is fetching or hashing.
     Deferred,
     /// For the length of the listing that answers it.
@@ -345,6 +347,7 @@ impl Established {
             Phase::Reading { head_started_at } => self.poll_request(*head_started_at, context)?,
             Phase::Backlogged if self.has_pipeline_room(context) => WorkerAction::RunBody,
             Phase::AwaitingLookup { requests, .. } => WorkerAction::LookUpBlobs(requests.clone()),
+            Phase::AwaitingMajority { end } => WorkerAction::StartMajorityBarrier(*end),
             Phase::Deferred => WorkerAction::Retry,
             Phase::Measuring(_) => WorkerAction::RunBody,
             Phase::Sending(body) if body.is_ready(&self.transport) => WorkerAction::RunBody,

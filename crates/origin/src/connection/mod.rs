@@ -56,6 +56,8 @@ pub(crate) enum WorkerAction {
     Wait,
     /// From now on, and call `complete_barrier` with this end of the input.
     StartBarrier(InputOffset),
+    /// And call `complete_majority_barrier` with this end of the input.
+    StartMajorityBarrier(InputOffset),
     /// And call `complete_lookup`.
     LookUpBlobs(Vec<LookupRequest>),
     /// On a blocking thread, and call `complete_prefetch`.

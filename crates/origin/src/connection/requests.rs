@@ -75,6 +75,21 @@ impl Established {
         Ok(())
     }
 
+    /// Like [`Self::complete_barrier`], for the requests that a regional barrier could not answer.
+    pub fn complete_majority_barrier(
+        &mut self,
+        end: InputOffset,
+        state: Option<&Arc<FreshState>>,
+        context: &mut Context,
+    ) -> Transition {
+        if matches!(self.phase, Phase::AwaitingMajority { .. }) {
+            let expected_cluster = &context.peer.identity.expected_cluster;
+            let state = state.filter(|state| state.check_cluster(expected_cluster).is_ok());
+            self.answer_requests(end, state, &[], context);
+        }
+        Ok(())
+    }
+
     /// Continues with the requests of the barrier that the lookup interrupted.
     pub fn complete_lookup(&mut self, lookups: &[Lookup], context: &mut Context) -> Transition {
         match mem::replace(&mut self.phase, Phase::IDLE) {
@@ -147,6 +162,10 @@ impl Established {
                 }
             };
             self.catalog_reads.record_success();
+            if response.is_affected_by_open_change && !state.covers_open_changes() {
+                self.phase = Phase::AwaitingMajority { end };
+                break;
+            }
             self.outcomes.next_content = RequestedContent::new(&mut response);
             if context.environment.log.is_enabled() {
                 self.outcomes.next_content.find_archive(state);

@@ -54,42 +54,54 @@ fn get_max_date_lead(state: &CatalogState, time: u64) -> u64 {
     }
 }
 
-/// Counts the copies afresh: since the upload, a voter may have returned with an older disk.
-/// `peer` is `None` for this origin's own publication.
+/// Commits after a read barrier.
 pub(crate) async fn commit_publication(
     replicator: &Replicator,
     commit: Commit,
     peer: Option<&PeerIdentity>,
 ) -> Reply<Commit> {
+    let state = replicator.0.catalog.read_barrier().await?;
+    commit_with_state(replicator, &state, commit, peer).await
+}
+
+/// Counts the copies afresh: since the upload, a voter may have returned with an older disk.
+/// `state` has all batches of the publication. `peer` is `None` for this origin's own publication.
+pub(super) async fn commit_with_state(
+    replicator: &Replicator,
+    state: &CatalogState,
+    commit: Commit,
+    peer: Option<&PeerIdentity>,
+) -> Reply<Commit> {
     let (id, catalog) = (commit.id, &replicator.0.catalog);
     let started_at = Instant::now();
-    let (state, time) =
-        tokio::try_join!(catalog.read_barrier(), read_time_bounds(replicator).map(Ok))?;
-    let clocks_read_at = Instant::now();
     if let Some(outcome) = state.get_outcome(id) {
         return Ok(outcome?);
     }
-    let time = time.map_err(RequestError::from_transient)?;
     let view = replicator.get_cluster_view();
     let batches = (state.get_reserved_blobs(id)).ok_or(Rejection::UnknownPublication)?;
     let provenance = state.get_publication_provenance(id);
     // Only the publish of a directory can upload a blob again.
     let can_upload = provenance.is_none_or(|provenance| provenance.is_archive);
-    futures::stream::iter(batches.to_vec())
-        .map(Ok)
-        .try_for_each_concurrent(COMMIT_CONCURRENCY, |blobs| {
-            // The origins delete a blob that was taken down after it was staged.
-            let served = blobs
-                .iter()
-                .filter(|blob| !state.get_takedowns().contains(blob))
-                .filter(|blob| can_upload || !state.get_lifted_blobs().contains(blob));
-            replicator.store_on_majority(&view, served.copied().collect())
-        })
-        .await?;
+    let count_copies = async {
+        futures::stream::iter(batches.to_vec())
+            .map(Ok)
+            .try_for_each_concurrent(COMMIT_CONCURRENCY, |blobs| {
+                // The origins delete a blob that was taken down after it was staged.
+                let served = blobs
+                    .iter()
+                    .filter(|blob| !state.get_takedowns().contains(blob))
+                    .filter(|blob| can_upload || !state.get_lifted_blobs().contains(blob));
+                replicator.store_on_majority(&view, served.copied().collect())
+            })
+            .await
+    };
+    let read_clocks = read_time_bounds(replicator).map(|time| Ok((time, Instant::now())));
+    let ((), (time, clocks_read_at)) = tokio::try_join!(count_copies, read_clocks)?;
+    let time = time.map_err(RequestError::from_transient)?;
 
     // In catalog format 6, durations count from this time, so it must not be too early.
     let get_commit_time = || time.latest + started_at.elapsed().as_secs();
-    let max_lead = get_max_date_lead(&state, time.earliest);
+    let max_lead = get_max_date_lead(state, time.earliest);
     let get_max_date = || time.earliest + clocks_read_at.elapsed().as_secs() + max_lead;
     let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
     let granted_prefixes = peer
@@ -115,7 +127,7 @@ pub(crate) async fn commit_publication(
         && state.get_format_version() >= FormatVersion::SEVENTH
         && state.get_withheld_date().is_none()
     {
-        wait_for_next_date(&state, &mut request, get_max_date).await;
+        wait_for_next_date(state, &mut request, get_max_date).await;
     }
     if let Some(generation) =
         propose_commit(replicator, peer, request.clone(), view.voters_version).await?

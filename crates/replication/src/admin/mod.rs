@@ -3,6 +3,7 @@
 mod commit;
 mod publications;
 mod queries;
+mod recent_checks;
 mod takedowns;
 mod transfers;
 
@@ -18,7 +19,10 @@ use splitkey_link::{
 };
 use splitkey_store::BlobRef;
 
-pub(super) use self::commit::{CommitQueue, commit_publication};
+pub(super) use self::{
+    commit::{CommitQueue, commit_publication},
+    recent_checks::RecentChecks,
+};
 use super::Replicator;
 
 /// Bounds the timeouts that a publisher sends, whose deadlines could otherwise overflow.
@@ -150,9 +154,11 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::get_last_publishes)
         .add_handler(queries::get_archive_summaries)
         .add_handler(queries::get_generation_archives)
+        .add_handler(queries::is_unchanged_since)
         .add_handler(queries::get_holds)
         .add_handler(queries::get_private_paths)
         .add_handler(queries::get_takedowns)
+        .add_handler(queries::get_takedowns_since)
         .add_handler(queries::find_paths)
         .add_handler(queries::get_directory_hashes)
         .add_handler(queries::get_entries)
@@ -164,6 +170,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(transfers::find_absent)
         .add_handler(transfers::check_space)
         .add_handler(publications::begin_scoped)
+        .add_handler(publications::begin_staged)
         .add_handler(publications::stage)
         .add_handler(publications::check_log_space)
         .add_handler(publications::get_commit_time)

@@ -6,16 +6,20 @@ use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
     Command,
     state::{
-        CatalogPath, Change, Content, MAX_PATH_LENGTH, Provenance, PublicationId, Quota, Rejection,
+        CatalogPath, Change, Content, ExtensionCommand, FormatVersion, MAX_PATH_LENGTH, Provenance,
+        PublicationId, Quota, Rejection,
     },
 };
 use splitkey_store::BlobRef;
 
-use super::{Context, MAX_REQUEST_TIMEOUT, Reply, RequestError, commit_publication};
+use super::{Context, MAX_REQUEST_TIMEOUT, Reply, RequestError, commit::commit_with_state};
 use crate::clock::read_time_bounds;
 
 /// On a full disk a proposal fails after this time, instead of after the catalog's commit timeout.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Changes for which a recent check of the logs' space suffices.
+const MAX_SMALL_BATCH_LENGTH: usize = 32;
 
 impl Context {
     /// This is the only check of a credential's prefixes. The catalog keeps a publication's changes
@@ -91,26 +95,54 @@ fn limit_time(publisher_time: u64) -> u64 {
     publisher_time.min(get_unix_time())
 }
 
+impl Context {
+    fn create_begin(&self, request: BeginScoped) -> Result<Command, Rejection> {
+        Ok(self.replicator.attach_time(Command::BeginScoped {
+            id: request.id,
+            time: limit_time(request.time),
+            provenance: self.create_provenance(request.prefix, request.is_archive)?,
+            quota: self.create_quota(),
+        }))
+    }
+
+    fn check_changes(&self, changes: &[Change]) -> Result<(), Rejection> {
+        check_batch(changes)?;
+        if self.create_quota().is_some()
+            && changes.iter().any(|change| change.get_entry().is_some())
+        {
+            self.check_history_usage()?;
+        }
+        Ok(())
+    }
+}
+
+fn adds_file(changes: &[Change]) -> bool {
+    (changes.iter()).any(|change| matches!(change, Change::PutFile(..)))
+}
+
 pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Reply<BeginScoped> {
-    let BeginScoped {
-        id,
-        time,
-        prefix,
-        is_archive,
-    } = request;
-    let provenance = context.create_provenance(prefix, is_archive)?;
-    let time = limit_time(time);
-    if is_archive {
+    if request.is_archive {
         (context.replicator.0.catalog.check_reserved_log_space(false)).await?;
     }
-    context
-        .propose(context.replicator.attach_time(Command::BeginScoped {
-            id,
-            time,
-            provenance,
-            quota: context.create_quota(),
-        }))
-        .await
+    context.propose(context.create_begin(request)?).await
+}
+
+pub(super) async fn begin_staged(context: Context, request: BeginStaged) -> Reply<BeginStaged> {
+    let BeginStaged { begin, changes } = request;
+    context.check_changes(&changes)?;
+    let is_small = changes.len() <= MAX_SMALL_BATCH_LENGTH;
+    if begin.is_archive && !(is_small && context.has_recent_space_check()) {
+        (context.replicator.0.catalog)
+            .check_reserved_log_space(adds_file(&changes))
+            .await?;
+    }
+    let stage = Command::Stage {
+        id: begin.id,
+        batch_index: 0,
+        changes,
+    };
+    let commands = Box::new([context.create_begin(begin)?, stage]);
+    (context.propose(Command::Extension(ExtensionCommand::BeginStaged(commands)))).await
 }
 
 /// Bounds the time for which responses wait while every origin applies `changes`.
@@ -138,18 +170,15 @@ pub(super) async fn stage(context: Context, request: Stage) -> Reply<Stage> {
         batch_index,
         changes,
     } = request;
-    check_batch(&changes)?;
-    if context.create_quota().is_some() && changes.iter().any(|change| change.get_entry().is_some())
+    context.check_changes(&changes)?;
+    if adds_file(&changes)
+        && (context
+            .read_state_with(id)
+            .await?
+            .get_publication_provenance(id))
+        .is_some_and(|own| own.is_archive)
     {
-        context.check_history_usage()?;
-    }
-    let catalog = &context.replicator.0.catalog;
-    let adds_file = |change: &Change| matches!(change, Change::PutFile(..));
-    if changes.iter().any(adds_file)
-        && (context.read_state().await?.get_publication_provenance(id))
-            .is_some_and(|own| own.is_archive)
-    {
-        catalog.check_reserved_log_space(true).await?;
+        context.check_space_for_additions().await?;
     }
     context
         .propose(Command::Stage {
@@ -203,7 +232,14 @@ pub(super) async fn read_reserved_blobs(
 }
 
 pub(super) async fn replicate(context: Context, request: Replicate) -> Reply<Replicate> {
-    let blobs = read_reserved_blobs(&context, request.id).await?;
+    // A state that lacks a batch only leaves those blobs to the commit.
+    let has_blobs = |state: &splitkey_catalog::CatalogState| {
+        (state.get_reserved_blobs(request.id)).is_some_and(|batches| batches.len() == 1)
+    };
+    let state = context.read_state_unless(has_blobs).await?;
+    let blobs = (state.get_reserved_blobs(request.id))
+        .ok_or(Rejection::UnknownPublication)?
+        .concat();
     let storing = context.replicator.store_on_all(blobs.into());
     if tokio::time::timeout(request.timeout.min(MAX_REQUEST_TIMEOUT), storing)
         .await
@@ -215,7 +251,14 @@ pub(super) async fn replicate(context: Context, request: Replicate) -> Reply<Rep
 }
 
 pub(super) async fn commit(context: Context, request: Commit) -> Reply<Commit> {
-    commit_publication(&context.replicator, request, Some(&context.peer)).await
+    // The log checks the commit against all that a stale state can lack.
+    let is_staged = |state: &splitkey_catalog::CatalogState| {
+        let batches = state.get_reserved_blobs(request.id);
+        batches.is_some_and(|batches| batches.len() == request.batch_count)
+            && state.get_format_version() >= FormatVersion::SEVENTH
+    };
+    let state = context.read_state_unless(is_staged).await?;
+    commit_with_state(&context.replicator, &state, request, Some(&context.peer)).await
 }
 
 pub(super) async fn abandon(context: Context, Abandon { id }: Abandon) -> Reply<Abandon> {

@@ -3,18 +3,11 @@
 use std::ops::ControlFlow;
 
 use splitkey_admin_api::publishing::*;
-use splitkey_catalog::{
-    FreshState,
-    state::{CatalogPath, FormatVersion, ReadDepth, Tree},
-};
+use splitkey_catalog::state::{CatalogPath, FormatVersion, ReadDepth, Tree};
 
 use super::{Context, Reply};
 
 impl Context {
-    pub(super) async fn read_state(&self) -> Result<FreshState, super::RequestError> {
-        Ok(self.replicator.0.catalog.read_barrier().await?)
-    }
-
     async fn read_tree(
         &self,
         generation: u64,
@@ -22,7 +15,7 @@ impl Context {
         depth: ReadDepth,
     ) -> Result<Tree, super::RequestError> {
         Ok(self
-            .read_state()
+            .read_state_at(generation)
             .await?
             .get_tree_for_paths(generation, paths, depth)?)
     }
@@ -43,6 +36,8 @@ pub(super) async fn get_capabilities(
         .catalog
         .require_format(FormatVersion::SIXTH))
     .await?;
+    // Runs while the publisher compares its source.
+    tokio::spawn(async move { context.check_space_for_additions().await });
     Ok(Capabilities {
         upgrade_obstacle: None,
         time: get_unix_time(),
@@ -86,7 +81,10 @@ pub(super) async fn get_format_version(
     context: Context,
     _: GetFormatVersion,
 ) -> Reply<GetFormatVersion> {
-    Ok(context.read_state().await?.get_format_version())
+    let is_final = |state: &splitkey_catalog::CatalogState| {
+        state.get_format_version() == FormatVersion::LATEST
+    };
+    Ok((context.read_state_unless(is_final).await?).get_format_version())
 }
 
 pub(super) async fn get_retained_prefixes(
@@ -105,9 +103,9 @@ pub(super) async fn get_archives(context: Context, _: GetArchives) -> Reply<GetA
 
 pub(super) async fn get_last_publishes(
     context: Context,
-    _: GetLastPublishes,
+    request: GetLastPublishes,
 ) -> Reply<GetLastPublishes> {
-    let state = context.read_state().await?;
+    let state = context.read_state_at(request.generation).await?;
     let archives = state.iter_archives();
     Ok(archives
         .map(|(prefix, last_publish)| (prefix.clone(), last_publish.cloned()))
@@ -126,6 +124,18 @@ pub(super) async fn get_generation_archives(
     request: GetGenerationArchives,
 ) -> Reply<GetGenerationArchives> {
     Ok((context.read_state().await?).get_generation_archives(request.generation)?)
+}
+
+pub(super) async fn is_unchanged_since(
+    context: Context,
+    request: IsUnchangedSince,
+) -> Reply<IsUnchangedSince> {
+    let state = context.read_state().await?;
+    Ok(splitkey_catalog::CatalogState::is_unchanged_since(
+        &state,
+        request.generation,
+        request.prefix.as_ref(),
+    ))
 }
 
 pub(super) async fn get_holds(context: Context, _: GetHolds) -> Reply<GetHolds> {
@@ -160,6 +170,15 @@ pub(super) async fn get_takedowns(context: Context, _: GetTakedowns) -> Reply<Ge
     Ok(context.read_state().await?.get_takedowns().clone())
 }
 
+pub(super) async fn get_takedowns_since(
+    context: Context,
+    request: GetTakedownsSince,
+) -> Reply<GetTakedownsSince> {
+    Ok((context.read_state_at(request.generation).await?)
+        .get_takedowns()
+        .clone())
+}
+
 pub(super) async fn get_directory_hashes(
     context: Context,
     GetDirectoryHashes { generation, paths }: GetDirectoryHashes,
@@ -180,7 +199,7 @@ pub(super) async fn get_directory_hashes(
 
 pub(super) async fn get_entries(context: Context, request: GetEntries) -> Reply<GetEntries> {
     let GetEntries { generation, paths } = request;
-    let state = context.read_state().await?;
+    let state = context.read_state_at(generation).await?;
     let read_entries = move || {
         let tree = state.get_tree_for_paths(generation, &paths, ReadDepth::OwnArchive)?;
         let entries = Vec::from_iter(paths.iter().map(|path| tree.get_entry(path)));

@@ -54,7 +54,10 @@ pub(super) async fn check_copies(context: Context, request: CheckCopies) -> Repl
         .replicator
         .acquire_check_permit(&context.peer.name)
         .await;
-    let (state, mut paths) = (context.read_state().await?, request.paths);
+    let (state, mut paths) = (
+        context.read_state_at(request.generation).await?,
+        request.paths,
+    );
     let tree = state.get_tree_for_paths(request.generation, &paths, ReadDepth::NestedArchives)?;
     let list_blobs = context.replicator.run_blocking(move |_| {
         // A repeated path would multiply the memory.

@@ -11,6 +11,7 @@ mod nginx;
 pub mod origin;
 mod peer;
 pub mod publish;
+pub mod publish_rate;
 mod summary;
 mod workloads;
 

@@ -2,6 +2,7 @@
 //! responses only after every group has acknowledged a `Prepare`.
 
 mod leader_placement;
+mod open_changes;
 mod plan;
 
 use std::{
@@ -14,6 +15,7 @@ use futures::future::{join_all, select_ok};
 use splitkey_link::rpc::RequestId;
 use tokio::time::{Instant, timeout};
 
+pub use self::open_changes::ChangeTracker;
 use self::plan::{Candidate, plan_layout};
 use super::{
     errors::ProposeError,
@@ -51,6 +53,15 @@ enum PrepareError {
     NotLeader,
     #[error("{0}")]
     Refused(String),
+}
+
+impl PrepareError {
+    fn into_reply(self) -> LeaderReply {
+        match self {
+            Self::NotLeader => LeaderReply::NotLeader,
+            Self::Refused(cause) => LeaderReply::Finished(Err(ProposeError::NotCommitted(cause))),
+        }
+    }
 }
 
 fn describe_silent_groups(layout: &GroupLayout, regions: &Regions) -> String {
@@ -125,14 +136,14 @@ impl Node {
         Ok(())
     }
 
-    /// Commits a command that needs no `Prepare`, or that [`Self::prepare_change`] has prepared.
+    /// Commits a command that opens or aborts a change, and returns the number in its outcome.
     async fn write_group_command(
         &self,
         raft: &Raft,
-        command: ReadGroupCommand,
-    ) -> Result<(), PrepareError> {
+        command: impl Into<Command>,
+    ) -> Result<u64, PrepareError> {
         match write_proposal(raft, Proposal::new(&command.into(), None)).await {
-            LeaderReply::Finished(Ok(_)) => Ok(()),
+            LeaderReply::Finished(Ok(Some(Ok(number)))) => Ok(number),
             LeaderReply::Finished(Err(error)) if raft.is_leader() => {
                 Err(PrepareError::Refused(error.to_string()))
             }
@@ -223,12 +234,7 @@ impl Node {
             let command = ReadGroupCommand::Commit(number, Box::new(create_command()));
             Ok(write_proposal(raft, Proposal::new(&command.into(), voters_version)).await)
         };
-        change.await.unwrap_or_else(|error| match error {
-            PrepareError::NotLeader => LeaderReply::NotLeader,
-            PrepareError::Refused(cause) => {
-                LeaderReply::Finished(Err(ProposeError::NotCommitted(cause)))
-            }
-        })
+        change.await.unwrap_or_else(PrepareError::into_reply)
     }
 
     pub async fn prepare_and_propose(
@@ -237,8 +243,17 @@ impl Node {
         command: Command,
         voters_version: Option<u64>,
     ) -> LeaderReply {
-        self.commit_change(raft, Exemption::None, voters_version, || command)
-            .await
+        let paths = (self.storage.state.get_applied().catalog).list_changed_paths(&command);
+        match paths {
+            Some(paths) => (self
+                .commit_open_change(raft, command, paths, voters_version)
+                .await)
+                .unwrap_or_else(PrepareError::into_reply),
+            None => {
+                self.commit_change(raft, Exemption::None, voters_version, || command)
+                    .await
+            }
+        }
     }
 
     fn copy_layout(&self) -> GroupLayout {
@@ -345,7 +360,8 @@ impl Node {
         metrics: &RaftMetrics,
         regions: &mut BTreeMap<NodeId, Option<String>>,
     ) -> anyhow::Result<()> {
-        // Each change holds the lock from its `Prepare` to its `Commit`.
+        self.abort_unowned_changes(raft).await?;
+        // Each site-wide change holds the lock from its `Prepare` to its `Commit`.
         if let Ok(_guard) = self.change_lock.try_lock()
             && let Some(number) = self
                 .storage

@@ -105,7 +105,7 @@ impl Applied {
                     .is_none_or(|version| version == progress.voters_version) =>
             {
                 let command = decode_message(&proposal.command)?;
-                if !self.catalog.get_read_groups().skips(&command) {
+                if !self.catalog.skips(&command) {
                     self.unchanged_from_index = entry.log_id.index + 1;
                     let catalog = Arc::make_mut(&mut self.catalog);
                     let position = (entry.log_id.leader_id.term, entry.log_id.index);

@@ -110,6 +110,8 @@ pub enum ExtensionCommand {
     Roster(edge_roster::RosterCommand),
     Bucket(bucket::BucketCommand),
     OpenChanges(open_changes::OpenChangeCommand),
+    /// Opens a publication and, if that succeeds, stages its first batch.
+    BeginStaged(Box<[Command; 2]>),
 }
 
 impl ExtensionCommand {
@@ -128,6 +130,7 @@ impl ExtensionCommand {
             Self::ChangeBlocks(_) => false,
             // An open change takes the place of the `Prepare`.
             Self::OpenChanges(_) => false,
+            Self::BeginStaged(commands) => commands.iter().any(Command::needs_prepare),
             Self::SetClientRules(_) => true,
             Self::Authorized { command, .. } => command.needs_prepare(),
             Self::Ordered(ordered) => {
@@ -163,6 +166,10 @@ impl CatalogState {
             ExtensionCommand::Bucket(command) => self.apply_bucket_command(command),
             ExtensionCommand::Roster(command) => self.apply_roster_command(command),
             ExtensionCommand::Ordered(command) => self.apply_ordered_command(command),
+            ExtensionCommand::BeginStaged(commands) => {
+                let [begin, stage] = *commands;
+                self.apply(begin).and_then(|_| self.apply(stage))
+            }
             ExtensionCommand::OpenChanges(command) => self.apply_open_change_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),

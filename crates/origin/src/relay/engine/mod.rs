@@ -74,6 +74,8 @@ pub struct Engine {
     links: Slab<Link>,
     connections: SlotMap<ConnectionKey, (LinkIndex, Connection)>,
     next_batch: Vec<(ConnectionKey, InputOffset)>,
+    /// Of the requests that a commit in progress affects.
+    next_majority_batch: Vec<(ConnectionKey, InputOffset)>,
     /// Of the latest input.
     input_epoch: InputEpoch,
     next_lookups: Vec<(ConnectionKey, Vec<LookupRequest>)>,
@@ -142,6 +144,7 @@ impl Engine {
             links: Slab::new(),
             connections: SlotMap::with_key(),
             next_batch: Vec::new(),
+            next_majority_batch: Vec::new(),
             input_epoch: InputEpoch::default(),
             next_lookups: Vec::new(),
             next_prefetches: Vec::new(),
@@ -270,6 +273,9 @@ impl Engine {
         match action {
             Ok(WorkerAction::Wait) => {}
             Ok(WorkerAction::StartBarrier(end)) => self.next_batch.push((key, end)),
+            Ok(WorkerAction::StartMajorityBarrier(end)) => {
+                self.next_majority_batch.push((key, end))
+            }
             Ok(WorkerAction::LookUpBlobs(requests)) => self.next_lookups.push((key, requests)),
             Ok(WorkerAction::Prefetch(prefetch)) => self.next_prefetches.push((key, prefetch)),
             Ok(WorkerAction::RunHandshake { is_first }) => {
@@ -333,6 +339,26 @@ impl Engine {
         for &(key, end) in barrier.get_requests() {
             self.update(key, now, |connection, context| {
                 connection.complete_barrier(end, state, context)
+            });
+        }
+        self.environment.response_counts.flush();
+    }
+
+    /// Takes the requests that need a barrier of the majority.
+    pub fn take_majority_batch(&mut self) -> Option<BarrierBatch> {
+        (!self.next_majority_batch.is_empty()).then(|| BarrierBatch {
+            requests: mem::take(&mut self.next_majority_batch),
+            epoch: self.input_epoch,
+        })
+    }
+
+    /// Like [`Self::complete_barrier`], for a batch of [`Self::take_majority_batch`], in any order.
+    pub fn complete_majority_barrier(&mut self, barrier: FinishedBarrier, now: Instant) {
+        for &(key, end) in barrier.get_requests() {
+            self.update(key, now, |connection, context| {
+                connection.run_scheduled(|established| {
+                    established.complete_majority_barrier(end, barrier.get_state(), context)
+                })
             });
         }
         self.environment.response_counts.flush();
@@ -661,6 +687,7 @@ impl Engine {
     pub(crate) fn has_ready_work(&self) -> bool {
         self.scheduler.has_runnable_link()
             || !self.next_batch.is_empty()
+            || !self.next_majority_batch.is_empty()
             || !self.next_prefetches.is_empty()
     }
 }

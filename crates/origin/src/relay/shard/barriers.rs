@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use splitkey_catalog::BarrierHandle;
+use splitkey_catalog::{BarrierHandle, FreshState, Unavailable};
 
 use super::Shard;
 use crate::relay::{BarrierBatch, PendingBarrier, moderation::Moderation};
@@ -23,9 +23,15 @@ const SUCCESSOR_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Shard {
     fn start_barrier(&mut self, handle: &mut BarrierHandle) -> PendingBarrier {
+        self.start_barrier_with(|| handle.read_barrier(self.last_batch_size.max(1)))
+    }
+
+    fn start_barrier_with<Barrier>(&self, start: impl FnOnce() -> Barrier) -> PendingBarrier
+    where
+        Barrier: Future<Output = Result<FreshState, Unavailable>> + Send + 'static,
+    {
         self.input_clock.start_barrier(|| {
-            let barrier = handle.read_barrier(self.last_batch_size.max(1));
-            let barrier = barrier.map(|result| result.ok().map(Arc::new));
+            let barrier = start().map(|result| result.ok().map(Arc::new));
             let Some(successor) = self.successor.clone() else {
                 return barrier.left_future();
             };
@@ -73,6 +79,24 @@ impl Shard {
             self.barriers.push_back(barrier);
         }
         connection_count
+    }
+
+    pub(super) fn drive_majority_barriers(&mut self, now: Instant) {
+        if let Some(batch) = self.engine.take_majority_batch() {
+            let mut barrier = self.start_barrier_with(|| self.catalog.read_barrier());
+            assert!(
+                barrier.add_batch(batch).is_ok(),
+                "the barrier began after every read"
+            );
+            self.majority_barriers.push_back(barrier);
+        }
+        while let Some(barrier) = self.majority_barriers.front_mut()
+            && let Poll::Ready(barrier) = barrier.poll_finish(&mut Context::from_waker(&self.waker))
+        {
+            self.majority_barriers.pop_front();
+            self.disconnect_refused_edges();
+            self.engine.complete_majority_barrier(barrier, now);
+        }
     }
 
     pub(super) fn finish_barriers(&mut self, moderation: &mut Moderation, now: Instant) {

@@ -82,6 +82,8 @@ pub(super) struct Shard {
     reads: Vec<SocketRead>,
     /// In the order in which they began.
     barriers: VecDeque<PendingBarrier>,
+    /// For the requests that a commit in progress affects. They take longer, and must delay no others.
+    majority_barriers: VecDeque<PendingBarrier>,
     /// Began in this turn, before the input was decoded.
     early_barrier: Option<PendingBarrier>,
     input_clock: InputClock,
@@ -136,6 +138,7 @@ impl Shard {
             plaintext: BytesMut::new(),
             reads: Vec::new(),
             barriers: VecDeque::new(),
+            majority_barriers: VecDeque::new(),
             early_barrier: None,
             input_clock: InputClock::default(),
             last_batch_size: 0,
@@ -171,6 +174,7 @@ impl Shard {
         self.engine.set_date(system_time);
         self.disconnect_refused_edges();
         self.finish_barriers(moderation, now);
+        self.drive_majority_barriers(now);
         self.drive_lookups(moderation, now);
         for (index, error) in self.engine.handle_timeout(now) {
             self.remove_link(index, &error);

@@ -1,0 +1,113 @@
+//! The leader's side of a commit that names its paths: `Prepare`, the groups' acknowledgement, and `Commit`.
+//! Any number run at once. Raft joins their log writes, and they share rounds of acknowledgements.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::{PrepareError, Regions, describe_silent_groups};
+use crate::{
+    consensus::{
+        leader::{LeaderReply, write_proposal},
+        node::{Node, Raft},
+        storage::Applied,
+        types::Proposal,
+    },
+    state::{Command, OpenChangeCommand, SubtreeSet},
+};
+
+#[derive(Default)]
+pub struct ChangeTracker {
+    /// The open changes that a task of this origin will close.
+    owned_numbers: Mutex<BTreeSet<u64>>,
+    /// Those that had no owner at the last tick. A new one has none until its task learns its number.
+    unowned_numbers: Mutex<BTreeSet<u64>>,
+    last_round: Mutex<std::sync::Weak<Round>>,
+}
+
+/// Has every group acknowledge `applied`, and with it the `Prepare` of each change that is open there.
+struct Round {
+    applied: Arc<Applied>,
+    silent_regions: OnceCell<Regions>,
+}
+
+struct Ownership<'a> {
+    tracker: &'a ChangeTracker,
+    number: u64,
+}
+
+impl Drop for Ownership<'_> {
+    fn drop(&mut self) {
+        self.tracker.owned_numbers.lock().remove(&self.number);
+    }
+}
+
+impl Round {
+    fn has_change(&self, number: u64) -> bool {
+        (self.applied.catalog.get_open_changes()).covers(number, &SubtreeSet::default())
+    }
+}
+
+impl Node {
+    /// Returns a running round whose state has the change `number`, or else a new one.
+    fn join_round(&self, number: u64) -> Option<Arc<Round>> {
+        let mut last_round = self.change_tracker.last_round.lock();
+        let round = (last_round
+            .upgrade()
+            .filter(|round| round.has_change(number)))
+        .unwrap_or_else(|| {
+            Arc::new(Round {
+                applied: self.storage.state.get_applied(),
+                silent_regions: OnceCell::new(),
+            })
+        });
+        *last_round = Arc::downgrade(&round);
+        round.has_change(number).then_some(round)
+    }
+
+    /// Commits `command`, which changes at most `paths`.
+    pub(super) async fn commit_open_change(
+        &self,
+        raft: &Raft,
+        command: Command,
+        paths: SubtreeSet,
+        voters_version: Option<u64>,
+    ) -> Result<LeaderReply, PrepareError> {
+        self.check_silent_groups(|_| true).await?;
+        let prepare = OpenChangeCommand::Prepare(paths.into());
+        let number = self.write_group_command(raft, prepare).await?;
+        let tracker = &self.change_tracker;
+        tracker.owned_numbers.lock().insert(number);
+        let _ownership = Ownership { tracker, number };
+        let round = self.join_round(number).ok_or(PrepareError::NotLeader)?;
+        let silent = (round.silent_regions)
+            .get_or_init(|| self.list_silent_groups(&round.applied, |_| true))
+            .await;
+        if !silent.is_empty() {
+            self.silent_regions.lock().extend(silent.clone());
+            let abort = OpenChangeCommand::Abort(vec![number]);
+            self.write_group_command(raft, abort).await?;
+            let layout = round.applied.catalog.get_read_groups().get_layout();
+            return Err(PrepareError::Refused(describe_silent_groups(
+                layout, silent,
+            )));
+        }
+        let commit = OpenChangeCommand::Commit(number, command.into());
+        Ok(write_proposal(raft, Proposal::new(&commit.into(), voters_version)).await)
+    }
+
+    /// Closes the changes of earlier leaders, of cancelled tasks and of commits that the log has skipped.
+    pub(super) async fn abort_unowned_changes(&self, raft: &Raft) -> Result<(), PrepareError> {
+        let (tracker, applied) = (&self.change_tracker, self.storage.state.get_applied());
+        let open = BTreeSet::from_iter(applied.catalog.get_open_changes().iter_numbers());
+        let unowned = &open - &*tracker.owned_numbers.lock();
+        let earlier = std::mem::replace(&mut *tracker.unowned_numbers.lock(), unowned.clone());
+        let numbers = Vec::from_iter(&unowned & &earlier);
+        if !numbers.is_empty() {
+            self.write_group_command(raft, OpenChangeCommand::Abort(numbers))
+                .await?;
+        }
+        Ok(())
+    }
+}

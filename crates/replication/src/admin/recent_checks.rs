@@ -1,0 +1,91 @@
+//! Results of round trips to the majority that the requests of one publish share. Between continents,
+//! each takes 100 to 200 ms. Neither freshness nor durability depends on them.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use splitkey_catalog::{CatalogState, FreshState, ProposeError, state::PublicationId};
+
+use super::{Context, RequestError};
+
+/// An origin that has lost the majority refuses queries after this time.
+const BARRIER_LIFETIME: Duration = Duration::from_secs(2);
+/// Only small commands rely on an earlier check of the logs' space, so they use little of it in this time.
+const SPACE_CHECK_LIFETIME: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct RecentChecks {
+    /// When a barrier last ended.
+    barrier_time: Mutex<Option<Instant>>,
+    /// When the last check of the logs' space ended, if it passed.
+    space_check_time: Mutex<Option<Instant>>,
+}
+
+fn is_recent(time: &Mutex<Option<Instant>>, lifetime: Duration) -> bool {
+    time.lock().is_some_and(|time| time.elapsed() < lifetime)
+}
+
+impl Context {
+    pub(super) async fn read_state(&self) -> Result<FreshState, RequestError> {
+        let state = self.replicator.0.catalog.read_barrier().await?;
+        *self.replicator.0.recent_checks.barrier_time.lock() = Some(Instant::now());
+        Ok(state)
+    }
+
+    /// Returns the applied state if it satisfies `is_sufficient`, and otherwise a fresh one.
+    pub(super) async fn read_state_unless(
+        &self,
+        is_sufficient: impl Fn(&CatalogState) -> bool,
+    ) -> Result<Arc<CatalogState>, RequestError> {
+        let state = self.replicator.get_applied_state();
+        let has_quorum = is_recent(
+            &self.replicator.0.recent_checks.barrier_time,
+            BARRIER_LIFETIME,
+        );
+        if has_quorum && is_sufficient(&state) {
+            return Ok(state);
+        }
+        Ok(Arc::new(CatalogState::clone(&*self.read_state().await?)))
+    }
+
+    /// Returns a state that has reached `generation`, unless no origin's has. A generation never changes.
+    pub(super) async fn read_state_at(
+        &self,
+        generation: u64,
+    ) -> Result<Arc<CatalogState>, RequestError> {
+        self.read_state_unless(|state| state.generation() >= generation)
+            .await
+    }
+
+    /// Returns a state in which `id` is open, unless it has ended.
+    pub(super) async fn read_state_with(
+        &self,
+        id: PublicationId,
+    ) -> Result<Arc<CatalogState>, RequestError> {
+        self.read_state_unless(|state| state.get_reserved_blobs(id).is_some())
+            .await
+    }
+
+    /// Fails if full disks have left the logs only the space for removals.
+    pub(super) async fn check_space_for_additions(&self) -> Result<(), ProposeError> {
+        let result = self
+            .replicator
+            .0
+            .catalog
+            .check_reserved_log_space(true)
+            .await;
+        *self.replicator.0.recent_checks.space_check_time.lock() =
+            result.is_ok().then(Instant::now);
+        result
+    }
+
+    pub(super) fn has_recent_space_check(&self) -> bool {
+        is_recent(
+            &self.replicator.0.recent_checks.space_check_time,
+            SPACE_CHECK_LIFETIME,
+        )
+    }
+}
