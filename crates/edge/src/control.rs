@@ -332,12 +332,12 @@ impl HeartbeatSender {
             source_guard = source_guard.filter(|_| !is_failing);
             let is_starting =
                 self.start_time.elapsed() < START_UP_TIME && (is_failing || source_guard.is_some());
-            sleep(if is_starting {
-                START_UP_INTERVAL
+            if is_starting {
+                sleep(START_UP_INTERVAL).await;
             } else {
-                HEARTBEAT_INTERVAL
-            })
-            .await;
+                // The heartbeats of all edges then share the origin's wake-ups.
+                splitkey_link::wait_for_tick(HEARTBEAT_INTERVAL).await;
+            }
         }
     }
 

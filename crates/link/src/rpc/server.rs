@@ -25,7 +25,7 @@ use hyper::body::{Frame, Incoming, SizeHint};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
 use super::{
@@ -54,6 +54,8 @@ const MAX_FRAME_ALLOWANCE: u32 = 4 * MAX_REQUESTS_PER_CONNECTION;
 
 /// The period at which a connection is checked for a revocation and for stalled responses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A connection without requests is checked at this period, and before it reads again.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The `route` label of the paths without a declaration.
 const UNDECLARED_LABEL: &str = "undeclared";
@@ -98,6 +100,7 @@ impl Account {
         {
             return None;
         }
+        oldest.eviction_signal.notify_one();
         let permit = self.connections.clone().acquire_owned();
         tokio::time::timeout(4 * CHECK_INTERVAL, permit)
             .await
@@ -110,6 +113,7 @@ struct Activity {
     /// When the connection opened, or its latest request arrived.
     request_time: Mutex<Instant>,
     is_evicted: AtomicBool,
+    eviction_signal: Notify,
 }
 
 /// One request, until the last byte of its response has left the HTTP/2 library.
@@ -148,6 +152,12 @@ impl Connection {
         *allowance = MAX_FRAME_ALLOWANCE.min(*allowance + frame_count);
     }
 
+    /// A request that has just arrived may have no exchange yet.
+    fn is_idle(&self) -> bool {
+        self.activity.request_time.lock().elapsed() >= CHECK_INTERVAL
+            && (self.exchanges.lock().iter()).all(|exchange| exchange.strong_count() == 0)
+    }
+
     fn has_stalled_response(&self) -> bool {
         let mut exchanges = self.exchanges.lock();
         exchanges.retain(|exchange| exchange.strong_count() > 0);
@@ -171,6 +181,16 @@ impl FrameAccount for Connection {
         let delay = self.account.refusals.lock().get_delay(Instant::now());
         !delay.is_zero()
     }
+}
+
+/// Completes when its task is next woken, by whatever holds the waker.
+async fn wait_for_wake_up() {
+    let mut was_polled = false;
+    std::future::poll_fn(|_| match std::mem::replace(&mut was_polled, true) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    })
+    .await
 }
 
 pub(crate) struct RpcServer {
@@ -260,6 +280,7 @@ impl RpcServer {
         let activity = Arc::new(Activity {
             request_time: Mutex::new(Instant::now()),
             is_evicted: AtomicBool::new(false),
+            eviction_signal: Notify::new(),
         });
         let mut activities = account.activities.lock();
         activities.retain(|activity| activity.strong_count() > 0);
@@ -311,8 +332,10 @@ impl RpcServer {
         let mut serving = pin!(serving);
         loop {
             // A paused connection is polled again after the next check.
+            let mut is_paused = false;
             let paced_serving = std::future::poll_fn(|context| {
-                if connection.is_paused() {
+                is_paused = connection.is_paused();
+                if is_paused {
                     Poll::Pending
                 } else {
                     serving.as_mut().poll(context)
@@ -322,6 +345,14 @@ impl RpcServer {
             if let Ok(result) = tokio::time::timeout_at(check_time, paced_serving).await {
                 tracing::debug!(peer = %peer.name, ?result, "link connection closed");
                 return Ok(());
+            }
+            if !is_paused && connection.is_idle() {
+                // `serving` has this task's waker.
+                tokio::select! {
+                    () = wait_for_wake_up() => {}
+                    () = activity.eviction_signal.notified() => {}
+                    () = crate::wait_for_tick(IDLE_CHECK_INTERVAL) => {}
+                }
             }
             self.check_revocation(peer)?;
             anyhow::ensure!(

@@ -25,6 +25,8 @@ const HYSTERESIS: Duration = Duration::from_millis(5);
 const MAX_EDGES_PER_GATEWAY: usize = 32;
 /// Edges probe at least three times in this period.
 const EXPIRY_TIME: Duration = Duration::from_secs(60);
+/// A selection reads every edge's samples, so its rate must fall as the fleet grows.
+const SELECTION_INTERVAL_PER_EDGE: Duration = Duration::from_millis(1);
 /// A trace uses fewer samples, so that it shows a change of the route within a minute.
 const RECENT_SAMPLE_COUNT: usize = 3;
 
@@ -73,6 +75,9 @@ impl Edge {
 struct Distances {
     started_at: Instant,
     edges: BTreeMap<Arc<str>, Edge>,
+    gateways: Gateways,
+    /// When `gateways` may be selected again.
+    selection_time: Instant,
 }
 
 impl Distances {
@@ -80,6 +85,8 @@ impl Distances {
         Self {
             started_at: now,
             edges: BTreeMap::new(),
+            gateways: Gateways::default(),
+            selection_time: now,
         }
     }
 
@@ -103,12 +110,16 @@ impl Distances {
         }
         (edge.nonce, edge.replied_at) = (nonce, now);
         let needs_samples = edge.samples.len() < MIN_DISTANT_SAMPLE_COUNT;
-        let gateways = probe.nonce.map(|_| self.select_gateways(now));
+        if probe.nonce.is_some() && now >= self.selection_time {
+            self.gateways = self.select_gateways(now);
+            self.selection_time = now + SELECTION_INTERVAL_PER_EDGE * self.edges.len() as u32;
+        }
+        let has_news = probe.nonce.is_some() && self.gateways.version != probe.known_version;
         DistanceReply {
             nonce,
             needs_samples,
             is_settled: now - self.started_at >= EXPIRY_TIME,
-            gateways: gateways.filter(|gateways| gateways.version != probe.known_version),
+            gateways: has_news.then(|| self.gateways.clone()),
         }
     }
 
@@ -212,6 +223,7 @@ mod tests {
         let mut fixture = Fixture::new();
         fixture.measure_edge("near", 1, 5);
         fixture.measure_edge("distant", 100, 5);
+        fixture.now += Duration::from_secs(1);
         let probe = DistanceProbe {
             nonce: Some(7),
             ..Default::default()
