@@ -50,6 +50,9 @@ seen once) and T (faults of the tests).
 - [Charging what a request costs](resource-limits.md)
 - [Moving downloads, and balancing origins by committed demand](balancing.md)
 - [Which origin takes a connection](origin-choice.md)
+- [Concentrating light load on few origins](concentration.md)
+- [How an edge finds and leaves a slow origin](origin-outliers.md)
+- [A thousand edges without a full mesh](fleet-size.md)
 - [How an edge notices a failed origin](origin-failover.md)
 - [Riding out link outages](outages.md)
 - [Any origin can tag a long response](takeover.md)

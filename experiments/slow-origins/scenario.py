@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the p99 of downloads, second by second, around a fault of the first origin (journal/slow-origins.md).
+"""Measures the p99 of downloads, second by second, around a fault of the first origin (journal/origin-outliers.md).
 
 Needs root, the Python packages of tests/regressions, and SPLITKEY naming a release build:
     unshare --net --mount experiments/slow-origins/scenario.py SPLITKEY_LOAD starvation packet-loss

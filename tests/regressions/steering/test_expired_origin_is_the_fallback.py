@@ -25,7 +25,7 @@ from regressions.support.commands import run_checked
 HOST_NAME = "site.example"
 
 
-@pytest.mark.bug("H133", xfail=True, strict=False)
+@pytest.mark.bug("H133")
 def test_expired_origin_is_the_fallback():
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 

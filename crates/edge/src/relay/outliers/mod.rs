@@ -5,7 +5,7 @@
 //!
 //! A sign of either starts a *trial*, in which the worker pings all of its links alike, so that its own
 //! pauses and its own packet loss cancel out. The verdict is a penalty on the origin's latency, and so
-//! a slow origin is still preferred to a much further one (journal/slow-origins.md).
+//! a slow origin is still preferred to a much further one (journal/origin-outliers.md).
 
 #[cfg(test)]
 mod simulation;

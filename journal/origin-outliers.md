@@ -1,0 +1,39 @@
+# How an edge finds and leaves a slow origin
+
+## Problem
+
+An origin that was stopped for 90 ms of each 100 kept its third of the traffic, and p99 went from 12 ms to 105. With [concentration](concentration.md) it would keep all of it.
+[Slow origins](slow-origins.md) covers the origins' own consensus.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Evidence | The time from a client's data to the origin's first frame | Rejected. An edge cannot tell a whole request from part of one, and some requests wait by design, so a client could eject any origin |
+| | The round trip of pings | Rejected. A pong queues behind a push in slow start, so a cold apt run would eject its origin |
+| | *Stalls*: silences while a ping is unanswered | Chosen. Slow start and BBR's PROBE_RTT are silent for one round trip at most |
+| Comparison | The busy link's history against the idle links' | Rejected. Only the busy link has samples, so the edge's own pauses and loss count against it |
+| | A trial, which pings all links alike for about 2 s | Chosen. It is repeated after 2 to 16 s while there is an outlier |
+| Verdict | Ejection, of at most half of the origins | Would prefer an origin 150 ms away to one that is 40 ms late |
+| | The delay is added to the origin's latency | Chosen. The ordinary ranking does the rest |
+| Disk | The time of real reads | A review showed that idle origins then report nothing, so equal disks would be ejected in turn |
+| | One `O_DIRECT` read each second on every origin | Chosen. Its delay counts as utilization first. It misses a disk that is slow only in places, and a bucket |
+| Open connections | The edge closes them | It cannot send close_notify, and a close can cross a request |
+| | Retire the link | Cannot be undone, and cannot take a fraction off an overloaded origin |
+| | `DrainConnection`: the next response says `Connection: close` | Chosen |
+
+Edges' reports reach only the status, which needs two edges and a twentieth of the fleet.
+
+## Failures
+
+- Under 15% loss the origin returned after 7 s, and p99 with it to 640 ms. Its link had been silent for 1.2 s and was replaced, and the new link had no verdict. A link now inherits it, and only a trial with enough samples clears it.
+- A relay worker can block on a slow disk, probably in the read-ahead that `preadv2(RWF_NOWAIT)` submits. With 200 ms per read and thousands of cold requests a second it fell silent for over 1.2 s, and edges closed its connections as for a paused origin.
+
+## Result
+
+`experiments/slow-origins/scenario.py`: five origins of one CPU, two edges, 59 kB packages, 5% on new connections.
+
+At 3,000 requests a second on a busy machine, p99 was 9 ms before starvation, 98 and 93 ms in its first two seconds, and 8 ms afterwards. No request failed.
+
+A one-way partition is a silent origin, as before: its open connections are closed after 1.2 s, and their requests in flight fail until the clients repeat them.
+In the simulation, neither pauses of the edge, 0.2% loss on all links for 30 minutes, nor a pause of 1 s of each origin in turn makes an outlier.
