@@ -14,7 +14,7 @@ Release 0.2.0 had [concentration](origin-choice.md), and 0.3.0 removed it with i
 | | Each weight follows the *sum* of the utilizations up to that origin | Chosen. Moving load does not change the sum, so there is no loop. A saturated window grows 2.5-fold per report |
 | Order | A rank from the origins | Needs another field and agreement on it |
 | | Voters first, then by name | Chosen. A learner asks one more peer for each barrier |
-| Workers | A second link from each edge worker, to the origin's first worker | Twice the links, and open connections cannot move. The origin [does it itself](fixed-costs.md) |
+| Workers | A second link from each edge worker, to the origin's first worker | Twice the links, and open connections cannot move. The origin does it itself |
 | Wire format | A new frame after a flag in the ping | The first `Status` precedes the first ping |
 | | The two reserved bytes of `Load` | Chosen. Release 0.4.0 ignores them and sends zeros, which ask for rotation |
 

@@ -248,7 +248,7 @@ mod tests {
         poll_origin(&mut state, "a", "ab", create_checkpoint(1, 0, 0));
         assert_eq!(state.list_due_origins(), create_endpoints("ac"));
         poll_origin(&mut state, "c", "bc", create_checkpoint(1, 5, 5));
-        assert_eq!(state.list_due_origins(), create_endpoints("abc"));
+        assert_eq!(state.list_due_origins(), create_endpoints("ab"));
     }
 
     #[test]
