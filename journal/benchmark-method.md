@@ -149,3 +149,38 @@ What remains is the phases: 22 s per run for `long-tail`, 50 s for `packages` an
 | The origins' default uplink cap | 312 MB/s each, which a cold burst can exceed. nginx has none | nginx |
 | Peer fill | Each cache fetches its own copy from the file server, whose CPU time is not counted. Edges pay for both ends of a fill from a peer | nginx |
 | The nginx build | conda-forge's has `--with-debug`, with debug logging off. Not measured | splitkey, slightly |
+
+## Daily traffic
+
+Release 0.4.0's page said 1.6 to 2.9 times nginx. An independent test with other traffic measured 0.7 to 1.3. The benchmark had one pinned worker per node and a load
+that was a percentage of nginx's capacity, so every worker was busy, and nothing was paid per sleep, per worker or per origin. The same binary under the method below gives 0.6 to 0.8 at light load.
+
+| Before | Now | Why |
+|---|---|---|
+| One pinned worker | Four unpinned workers on each node, and on nginx | The product's default is one for each core. One nginx with four workers is a stronger peer than three servers would be |
+| A percentage of nginx's capacity | Requests per second | A mirror's load does not depend on its machine |
+| Every client offers HMAC-SHA256 | 40% offer SHA-1 only, 10% SHA-256 only, 50% both | Of 24 tested client builds with ECDSA suites, 8, 2 and 14 do. They are not weighted by traffic, for which we have no data |
+| Images inside `packages`, never aborted | Their own traffic: half of the downloads abort, and 40% are slow | Tags that are never delivered were invisible |
+| Warm after a closed loop; "hits" apart | Warm after every file has passed through every edge | The earlier state depended on the machine's speed |
+| Any version of a package passed | The version is checked; nginx's indexes must be fresh after 4 s | |
+
+The model is ours, not a trace. Two things in it are compressed to fit a phase of seconds. A slow client that has not finished at the last arrival reads the rest at full speed,
+and a publish comes every 5 s. Light load on `packages` and `images` is 500 requests a second, heavy load about 2 GB/s or 10,000 requests, whichever comes first.
+
+A phase at light load has only about 500 sessions of `packages`, or 25 image downloads, so its mix varies with the seed. All servers of a round get the same plan.
+
+### Peers
+
+CPU µs per request at light and medium load, one run each, the servers of a row side by side. All use TLS 1.3, AES-128-GCM, X25519, a P-256 certificate, four workers, no tickets and no log.
+
+| Machine, traffic | nginx 1.26.3, built here | The same with tcmalloc | nginx 1.31.1 `--with-debug` | lighttpd 1.4.79 | H2O 2.2.5 | Traffic Server 9.2.5 |
+|---|---|---|---|---|---|---|
+| Idle Zen 3, `small-files` | 330, 294 | 316, 293 | 342, 322 | 354, 301 | | |
+| Idle Zen 3, `packages` | 612, 655 | 894, 839 | 730, 695 | 666, 599 | | |
+| Busy Xeon, `small-files` | 321, 227 | 333, 242 | 349, 274 | 381, 282 | 514, 402 | 591, 443 |
+| Busy Xeon, `packages` | 630, 985 | 634, 939 | 626, 917 | 684, 915 | 813, 1,141 | 860, 1,044 |
+
+- The packaged nginx with debugging code, which earlier figures used, needed 4 to 19% more on the idle machine. `scripts/build-nginx` replaces it.
+- lighttpd is level with nginx, and stays as a check (`--peer scripts/peers/lighttpd`). It and both nginx builds use OpenSSL 3.6. H2O and Traffic Server were Debian's, on OpenSSL 3.0, which is a handicap; their scripts are in `experiments/peers`.
+- **Wrong guess:** glibc's allocator has 15% of nginx's samples on small files, so tcmalloc should help. It did not, and the first baseline, taken with it, overstated the ratios on large files by up to 1.4x.
+- nginx 1.26 does not compile against OpenSSL 4.0. The guests have no kernel TLS.

@@ -20,7 +20,7 @@ use super::summary::{Series, print_summary};
 #[derive(clap::Args)]
 pub struct DigestBenchmarkOptions {
     /// nginx binary, not a wrapper script
-    #[arg(long, default_value = "/opt/nginx/sbin/nginx")]
+    #[arg(long, default_value = "/opt/nginx-peer/sbin/nginx")]
     nginx: PathBuf,
     #[arg(long, default_value = "1GiB")]
     image_size: ByteSize,

@@ -36,7 +36,7 @@ pub struct BenchmarkOptions {
     #[arg(long)]
     splitkey: Vec<PathBuf>,
     /// nginx binary, not a wrapper script
-    #[arg(long, default_value = "/opt/nginx/sbin/nginx")]
+    #[arg(long, default_value = "/opt/nginx-peer/sbin/nginx")]
     nginx: PathBuf,
     /// Measure only this server
     #[arg(long, value_parser = ["nginx", "splitkey"])]

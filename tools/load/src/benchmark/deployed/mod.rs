@@ -48,7 +48,7 @@ pub struct DeployedBenchmarkOptions {
     /// nginx binary, as scripts/build-nginx makes it; repeat it to compare builds with the first
     #[arg(long, default_value = "/opt/nginx-peer/sbin/nginx")]
     nginx: Vec<PathBuf>,
-    /// Script that runs another file server, such as scripts/peers/h2o; repeatable
+    /// Script that runs another file server, such as scripts/peers/lighttpd; repeatable
     #[arg(long)]
     peer: Vec<PathBuf>,
     /// Servers to measure. Each round starts them anew, in a rotated order
