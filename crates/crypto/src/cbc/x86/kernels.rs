@@ -112,7 +112,9 @@ pub unsafe fn encrypt_vaes_256<const PAIR_COUNT: usize>(
         let block_count = ((length - line_offset) / 16).min(4);
         // Records are 16 KiB apart and so compete for one L1 set: each line is read at once.
         for (pair, inputs) in inputs.as_chunks::<2>().0[..PAIR_COUNT].iter().enumerate() {
-            let [low, high] = inputs.map(|input| input.wrapping_add(line_offset).cast::<__m128i>());
+            // `array::map` lacks these target features, and its closure may then not be inlined.
+            let low = inputs[0].wrapping_add(line_offset).cast::<__m128i>();
+            let high = inputs[1].wrapping_add(line_offset).cast::<__m128i>();
             _mm_prefetch::<_MM_HINT_T0>(low.wrapping_byte_add(192).cast());
             _mm_prefetch::<_MM_HINT_T0>(high.wrapping_byte_add(192).cast());
             seq_macro::seq!(INDEX in 0..4 {
@@ -137,8 +139,8 @@ pub unsafe fn encrypt_vaes_256<const PAIR_COUNT: usize>(
             });
             for (pair, chain) in chains.iter_mut().enumerate() {
                 *chain = _mm256_aesenclast_epi128(*chain, load_pair(&keys[10], pair));
-                let [low, high] = [2 * pair, 2 * pair + 1]
-                    .map(|lane| outputs[lane].wrapping_add(line_offset + 16 * index));
+                let low = outputs[2 * pair].wrapping_add(line_offset + 16 * index);
+                let high = outputs[2 * pair + 1].wrapping_add(line_offset + 16 * index);
                 // SAFETY: the block ends within `length`.
                 unsafe { _mm256_storeu2_m128i(high.cast(), low.cast(), *chain) };
             }
