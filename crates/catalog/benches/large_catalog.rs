@@ -15,7 +15,7 @@ use std::{
 
 use cluster::{Cluster, wait_until};
 use splitkey_catalog::{
-    Catalog, CatalogState, Command, Resolution,
+    Catalog, CatalogState, Command, Resolution, batch_lookups,
     state::{
         CatalogPath, Change, Content, FileAttributes, FormatVersion, Provenance, PublicationId,
     },
@@ -161,16 +161,27 @@ fn describe_latencies(mut latencies: Vec<Duration>) -> String {
     format!("p50 {p50:.2?}, p99 {p99:.2?}, max {maximum:.2?}")
 }
 
-/// All threads resolve the same 100 paths, with Zipf's distribution.
-fn measure_popular_paths(state: &CatalogState, path_count: u64, thread_count: usize) {
+/// All threads resolve the same 100 paths, with Zipf's distribution. A busy worker has 100 in a batch.
+fn measure_popular_paths(
+    state: &CatalogState,
+    path_count: u64,
+    thread_count: usize,
+    is_batched: bool,
+) {
     const LOOKUP_COUNT: u32 = 1_000_000;
     let paths = Vec::from_iter(
         (0..1000).map(|_| get_path(100f64.powf(rand::random()) as u64 * 7_919_311 % path_count)),
     );
     let resolve_paths = || {
         let start_time = read_counter("/proc/thread-self/schedstat", "");
-        for path in paths.iter().cycle().take(LOOKUP_COUNT as usize) {
-            std::hint::black_box(state.resolve(path));
+        let resolve_batch = |batch: &[String]| {
+            (batch.iter()).for_each(|path| drop(std::hint::black_box(state.resolve(path))))
+        };
+        for batch in paths.chunks(100).cycle().take(LOOKUP_COUNT as usize / 100) {
+            match is_batched {
+                true => batch_lookups(|| resolve_batch(batch)),
+                false => resolve_batch(batch),
+            }
         }
         Duration::from_nanos(read_counter("/proc/thread-self/schedstat", "") - start_time)
     };
@@ -182,7 +193,7 @@ fn measure_popular_paths(state: &CatalogState, path_count: u64, thread_count: us
             .sum()
     });
     let cpu_time = cpu_time / LOOKUP_COUNT / thread_count as u32;
-    println!("popular paths on {thread_count} threads: {cpu_time:.0?} each");
+    println!("popular paths on {thread_count} threads, batched {is_batched}: {cpu_time:.0?} each");
 }
 
 async fn measure_changes(name: &str, catalog: &Catalog, archive_count: u64) {
@@ -277,8 +288,8 @@ async fn main() {
         path_count,
         200_000,
     );
-    for thread_count in [1, 4] {
-        measure_popular_paths(&state, path_count, thread_count);
+    for (thread_count, is_batched) in [(1, false), (4, false), (1, true), (4, true)] {
+        measure_popular_paths(&state, path_count, thread_count, is_batched);
     }
     measure_changes("100 changes", cluster.get_catalog(0), archive_count).await;
     println!("{}", describe_memory());

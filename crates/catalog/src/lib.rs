@@ -11,6 +11,6 @@ pub use consensus::{
     Unavailable, admin, fetch_awaited_origins, restore_catalog,
 };
 pub use splitkey_pages::{
-    CacheMiss, ReadError, catch_async_read_error, catch_read_error, read_cached,
+    CacheMiss, ReadError, batch_lookups, catch_async_read_error, catch_read_error, read_cached,
 };
 pub use state::{CatalogState, Command, Outcome, Resolution};

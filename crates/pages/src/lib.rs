@@ -13,6 +13,7 @@ mod database;
 mod encoding;
 mod interruption;
 mod link;
+mod local_cache;
 mod map;
 mod record;
 mod store;
@@ -25,6 +26,7 @@ pub use encoding::Manifest;
 pub use interruption::{
     CacheMiss, ReadError, catch_async_read_error, catch_read_error, read_cached,
 };
+pub use local_cache::batch_lookups;
 pub use map::{Item, ItemPair, Iter, PageData, PagedMap};
 pub use record::PageHash;
 pub use store::{PageStore, PinnedManifest, SavedManifest, StoreStatistics};

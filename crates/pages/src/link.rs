@@ -153,10 +153,18 @@ impl<K: PageData, V: PageData> Link<K, V> {
         store.cache.register_slots([self.downgrade()]);
     }
 
+    pub fn get_address(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
+    }
+
+    pub fn get_cached_page(&self) -> Option<Arc<Page<K, V>>> {
+        self.0.get_cached_page()
+    }
+
     /// Unwinds if the page is unavailable.
     #[inline]
     pub fn get_page(&self) -> Arc<Page<K, V>> {
-        (self.0.get_cached_page()).unwrap_or_else(|| self.load_page())
+        self.get_cached_page().unwrap_or_else(|| self.load_page())
     }
 
     #[cold]

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Export, PageStore, PagedMap, SavedManifest, catch_read_error,
+    Export, PageStore, PagedMap, SavedManifest, batch_lookups, catch_read_error,
     map::page::{MAX_PAGE_LENGTH, compute_rank},
     read_cached, scan_pages,
 };
@@ -119,6 +119,17 @@ fn keys_without_boundaries_give_bounded_pages() {
         );
     }
     assert!(map.is_empty());
+}
+
+#[test]
+fn batch_sees_the_changes_made_during_it() {
+    let mut map = Map::default();
+    batch_lookups(|| {
+        for (key, version) in (0..3).flat_map(|version| (0..2000).map(move |key| (key, version))) {
+            map.insert(key, create_value(key, version));
+            assert_eq!(map.get(&key).as_deref(), Some(&create_value(key, version)));
+        }
+    });
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use splitkey_catalog::{BarrierHandle, BarrierSchedule, Catalog};
+use splitkey_catalog::{BarrierHandle, BarrierSchedule, Catalog, batch_lookups};
 use splitkey_link::frame::OriginLoad;
 
 use super::{
@@ -95,7 +95,7 @@ impl Worker {
             }
             self.read_input(system_time, now);
             let schedule = self.barrier_handle.run();
-            let turn_time = self.finish_turns(system_time, now);
+            let turn_time = batch_lookups(|| self.finish_turns(system_time, now));
             self.wait_for_events(&mut events, schedule, turn_time);
         }
     }

@@ -6,11 +6,11 @@ use super::{
     PageData,
     page::{Page, get_child_index, search_entries},
 };
-use crate::link::Link;
+use crate::{link::Link, local_cache::PageRef};
 
 /// Dereferences to a value of a map, and keeps its page in memory.
 pub struct Item<K, V> {
-    pub(super) leaf: Arc<Page<K, V>>,
+    pub(super) leaf: PageRef<K, V>,
     pub(super) index: usize,
 }
 
@@ -174,6 +174,7 @@ impl<K: PageData + Ord, V: PageData> Iterator for Iter<K, V> {
         while self.enter_child() {}
         let (leaf, index) = self.stack.last()?.clone();
         self.skip_entries(1);
+        let leaf = PageRef::Shared(leaf);
         Some(Item { leaf, index })
     }
 }

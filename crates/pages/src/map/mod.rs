@@ -58,12 +58,12 @@ impl<K: PageData + Ord, V: PageData> PagedMap<K, V> {
     where
         K: Borrow<Q>,
     {
-        let mut page = self.root.as_ref()?.get_page();
+        let mut page = self.root.as_ref()?.get_page_for_lookup();
         loop {
             page = match &*page {
                 Page::Branch { children, .. } => {
                     let index = get_child_index(search_entries(children, key));
-                    children[index].1.link.get_page()
+                    children[index].1.link.get_page_for_lookup()
                 }
                 Page::Leaf(items) => {
                     let index = search_entries(items, key).ok()?;
