@@ -193,7 +193,7 @@ fn measure_popular_paths(
             .sum()
     });
     let cpu_time = cpu_time / LOOKUP_COUNT / thread_count as u32;
-    println!("popular paths on {thread_count} threads, batched {is_batched}: {cpu_time:.0?} each");
+    println!("popular paths on {thread_count} threads, batched {is_batched}: {cpu_time:.2?} each");
 }
 
 async fn measure_changes(name: &str, catalog: &Catalog, archive_count: u64) {

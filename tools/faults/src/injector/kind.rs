@@ -77,6 +77,12 @@ pub enum FaultKind {
     DelayBucketDeletions,
     /// A restored catalog, on the same bucket, in which everything is deleted. It needs a spare origin
     RehearseOnBucket,
+    /// Each read of the catalog's pages takes up to 1 s
+    SlowPageReads,
+    /// Each read of the catalog's pages fails with EIO
+    FailPageReads,
+    /// While the origin runs
+    CorruptPages,
 }
 
 use FaultKind::*;
@@ -98,6 +104,10 @@ impl FaultKind {
 
     pub fn needs_bucket(self) -> bool {
         self == RehearseOnBucket || self.get_bucket_fault().is_some()
+    }
+
+    pub fn needs_small_catalog_cache(self) -> bool {
+        matches!(self, SlowPageReads | FailPageReads | CorruptPages)
     }
 
     pub fn loses_origin_data(self) -> bool {

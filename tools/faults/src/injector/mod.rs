@@ -23,8 +23,8 @@ use splitkey_checker::history::Event;
 use splitkey_harness::{Metrics, wait_until};
 
 use crate::machines::{
-    DiskFault, MAX_VOTER_COUNT, Machines, REGION_SIZE, clear_directory, corrupt_files, fill_disk,
-    free_disk,
+    DiskFault, MAX_VOTER_COUNT, Machines, REGION_SIZE, clear_directory, corrupt_files,
+    corrupt_pages, fill_disk, free_disk,
 };
 use crate::recorder::Recorder;
 use crate::workload::{Publisher, Workload};
@@ -47,6 +47,9 @@ pub struct InjectorOptions {
     /// Keep the content in a SeaweedFS bucket, and add that bucket's faults
     #[arg(long, conflicts_with = "previous_binary")]
     pub bucket: bool,
+    /// Makes the origins write and read the catalog's pages all the time, and adds the faults of those
+    #[arg(long, conflicts_with = "previous_binary")]
+    pub small_catalog_cache: bool,
     /// Start the nodes with this build of release 0.4.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
@@ -116,7 +119,11 @@ impl<'a, 'w> Injector<'a, 'w> {
         }
         .to_vec();
         kinds.retain(|kind| options.bucket || !kind.needs_bucket());
-        anyhow::ensure!(!kinds.is_empty(), "these --kinds need --bucket");
+        kinds.retain(|kind| options.small_catalog_cache || !kind.needs_small_catalog_cache());
+        anyhow::ensure!(
+            !kinds.is_empty(),
+            "these --kinds need --bucket or --small-catalog-cache"
+        );
         let shuffles = std::iter::repeat_with(|| {
             kinds.shuffle(&mut self.random);
             kinds.clone()
@@ -353,6 +360,12 @@ impl<'a, 'w> Injector<'a, 'w> {
                     machines.set_disk_fault(node, DiskFault::SyncDelayMs, delay_ms)?
                 }
                 FailOriginSync => machines.set_disk_fault(node, DiskFault::SyncErrno, EIO)?,
+                SlowPageReads => {
+                    let delay_ms = random.random_range(5..1000);
+                    machines.set_disk_fault(node, DiskFault::PageReadDelayMs, delay_ms)?
+                }
+                FailPageReads => machines.set_disk_fault(node, DiskFault::PageReadErrno, EIO)?,
+                CorruptPages => corrupt_pages(node, random),
                 OldOriginDisk | OldEdgeDisk => {
                     free_disk(node).and_then(|()| machines.restore_disk(node))?
                 }
@@ -383,8 +396,8 @@ impl<'a, 'w> Injector<'a, 'w> {
     /// Corruption can stay undetected, so each blob is only ever corrupted on one origin.
     fn may_corrupt_file(&self, origin_index: usize, path: &Path) -> bool {
         let name_hash = blake3::hash(path.file_name().unwrap_or_default().as_encoded_bytes());
-        path.parent()
-            .is_some_and(|directory| directory.ends_with("catalog"))
+        path.ancestors()
+            .any(|directory| directory.ends_with("catalog"))
             || usize::from(name_hash.as_bytes()[0]) % self.machines.origin_count == origin_index
     }
 
@@ -424,6 +437,8 @@ impl<'a, 'w> Injector<'a, 'w> {
             FullOriginDisk | FullEdgeDisk => free_disk(node)?,
             SlowOriginSync => machines.set_disk_fault(node, DiskFault::SyncDelayMs, 0)?,
             FailOriginSync => machines.set_disk_fault(node, DiskFault::SyncErrno, 0)?,
+            SlowPageReads => machines.set_disk_fault(node, DiskFault::PageReadDelayMs, 0)?,
+            FailPageReads => machines.set_disk_fault(node, DiskFault::PageReadErrno, 0)?,
             _ if kind.is_partition() => machines.set_partition(|_, _| false),
             _ if kind.stops_nodes() && self.stopped_indexes.contains(&index) => {
                 self.stopped_indexes

@@ -19,6 +19,8 @@ pub enum DiskFault {
     SyncDelayMs,
     SyncErrno,
     UnlinkDelayMs,
+    PageReadDelayMs,
+    PageReadErrno,
 }
 
 impl Machines {
@@ -113,6 +115,32 @@ pub fn corrupt_files(
         }
     }
     Ok(())
+}
+
+/// Flips bits all over the databases of the catalog's pages, whose origin may be running.
+pub fn corrupt_pages(node: &Node, random: &mut StdRng) {
+    let entries = walkdir::WalkDir::new(node.data_directory.join("catalog")).sort_by_file_name();
+    for entry in entries
+        .into_iter()
+        .flatten()
+        .filter(|entry| entry.file_name() == "pages.sqlite")
+    {
+        // The origin may delete the file meanwhile.
+        let mut flip_bits = || {
+            let file = fs::File::options()
+                .read(true)
+                .write(true)
+                .open(entry.path())?;
+            let length = file.metadata()?.len();
+            for _ in 0..length / random.random_range(1000..20_000) {
+                let (offset, mut byte) = (random.random_range(..length), [0]);
+                file.read_exact_at(&mut byte, offset)?;
+                file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)?;
+            }
+            std::io::Result::Ok(())
+        };
+        let _ = flip_bits();
+    }
 }
 
 fn corrupt_file(path: &Path, random: &mut StdRng) -> std::io::Result<()> {

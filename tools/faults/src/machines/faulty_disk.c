@@ -5,13 +5,17 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #define POLL_INTERVAL_MS 5
 
-static const volatile struct { int32_t sync_delay_ms, sync_errno, unlink_delay_ms; } *faults;
+static const volatile struct {
+    int32_t sync_delay_ms, sync_errno, unlink_delay_ms, page_read_delay_ms, page_read_errno;
+} *faults;
 
 __attribute__((constructor)) static void map_faults(void) {
     faults = mmap(NULL, sizeof *faults, PROT_READ, MAP_SHARED,
@@ -41,4 +45,21 @@ int unlink(const char *path) {
     // The constructor of another library may run first.
     if (faults) delay_call(&faults->unlink_delay_ms);
     return unlinkat(AT_FDCWD, path, 0);
+}
+
+static int is_page_store(int descriptor) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/pages.sqlite");
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
+    static ssize_t (*next)(int, void *, size_t, off64_t);
+    if (!next) next = dlsym(RTLD_NEXT, "pread64");
+    if (faults && (faults->page_read_delay_ms || faults->page_read_errno) && is_page_store(descriptor)) {
+        delay_call(&faults->page_read_delay_ms);
+        int error = faults->page_read_errno;
+        if (error) return errno = error, -1;
+    }
+    return next(descriptor, buffer, length, offset);
 }

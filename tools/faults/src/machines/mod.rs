@@ -17,7 +17,8 @@ use anyhow::{Context, Result, ensure};
 use bucket::BucketServer;
 use disk::{DISK_SIZE, copy_directory};
 pub use disk::{
-    DiskFault, clear_directory, corrupt_files, create_unreferenced_blobs, fill_disk, free_disk,
+    DiskFault, clear_directory, corrupt_files, corrupt_pages, create_unreferenced_blobs, fill_disk,
+    free_disk,
 };
 use parking_lot::Mutex;
 use splitkey_harness::dev_cluster::DevCluster;
@@ -121,6 +122,9 @@ impl Machines {
         .with_origin_setting(&format!(
             "admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}"
         ));
+        if shape.small_catalog_cache {
+            options = options.with_origin_setting("consensus.catalog_cache_size=64KiB");
+        }
         if has_short_reserve {
             options = options.with_origin_setting("tagging.outage_reserve=5s");
         }
@@ -159,7 +163,7 @@ impl Machines {
                 machines.get_file_path(node, "stopped-clock"),
                 0_i64.to_ne_bytes(),
             )?;
-            fs::write(machines.get_file_path(node, "disk-faults"), [0; 12])?;
+            fs::write(machines.get_file_path(node, "disk-faults"), [0; 20])?;
         }
         for (index, node) in machines.cluster.origins.iter().enumerate() {
             let origins = node.read_config()?["origins"].clone();

@@ -1,0 +1,87 @@
+# The catalog on disk
+
+## Problem
+
+The [tree](catalog-tree.md) was in memory, and a snapshot was all of it. 20 million paths took 4.7 GiB and 26 s to start, every
+removed path stayed in memory for good (X22), and an origin that fell behind the log got everything again. The target was 100 million paths
+in 4 GiB, a start in 5 s, three disk reads for a cold lookup, and 5% more CPU for popular paths.
+
+## What is stored
+
+| Option | Result |
+|---|---|
+| A row for each path, with the store's own transactions | Not built. A reader holds a state for as long as a listing takes, drafts are private copies, and 1,000 versions share most rows. All of `state/` would be rewritten around version ranges |
+| The persistent tree, with its chunks as immutable pages named by hash (chosen) | `state/` kept its logic, the frozen machine kept its golden hash, and the format 7 snapshot shrank from 358 lines to a derived `Serialize` |
+
+Equal maps must have equal pages on every origin, or a repair by hash and a catch-up find nothing to share: origins migrate at different
+snapshots, and a merge inserts the smaller side into the larger. So a page begins at each key whose hash has a high enough rank, as in a prolly tree.
+A radix tree has a canonical shape too, and hard bounds, but needs 4 to 5 levels for a million names. A publisher can choose names without boundaries; then
+pages split at 512 entries, and only that sharing is lost. A page of at most 384 bytes is inlined, because PyPI has one directory for each file.
+
+## The store
+
+`experiments/catalog-store`: 700,000 pages of 2.4 kB on average, a cache of 64 MiB, a virtual disk, one run each on a busy machine.
+
+| Per page | SQLite | redb 5.0 | fjall 3.1 |
+|---|---|---|---|
+| Bulk write | 25 µs, 9.2 kB | 64 µs, 9.5 kB | 16 µs, 9.7 kB |
+| Commits of 2,000 | 54 µs, 20 kB | 78 µs, 12 kB | 15 µs, 13 kB |
+| Size | 3.1 kB | 4.0 kB | 3.3 kB |
+| First 10,000 cold reads; the next | 108 µs; 72 µs | 133 µs; 102 µs | 288 µs; 113 µs |
+| Read from the kernel's cache | 10 µs | 10 µs | 57 µs |
+| Opening after a crash, in all | 18 ms | 3 ms | 1,012 ms |
+
+Speed did not decide. An origin must keep serving on a disk that refuses writes, and the process that a restart in place has replaced must keep reading.
+By its documentation, redb refuses all work after one I/O error until it is reopened, and may panic on a damaged file. fjall compacts in the background and
+admits one process. SQLite's write-ahead log has neither problem. It had one of its own: the first connection writes the log's index, so
+on a full disk the database does not open. Readers then keep that index in memory (`readonly_shm`).
+
+An append-only file with offsets in the pointers would need no index and one read per page. It was not built: it is a store of our own.
+
+## How a miss or an error is reported
+
+| Option | Result |
+|---|---|
+| `Result` from every read | Touches most functions of `state/`, the frozen ones too. Each `.ok()` could turn an error into 404 or into a replicated `Rejection` |
+| An empty page and a flag to check afterwards | Changes least, but fails open: one forgotten check lets an audit see no retained blob |
+| Unwinding with a typed payload (chosen) | A forgotten boundary fails a task and never gives an answer. The price is that state around a read must stay consistent. A review found `list_missing` emptying its set before a walk |
+
+A relay thread first parked on the one missing page. That takes a round trip for each level, and repeats a search of the history from its start each time.
+Instead a blocking thread runs the whole selection and discards the result, so a request parks once.
+
+Returning `&Node` would have changed no call site, with a `OnceLock` in each pointer and eviction by replacing the state. It was rejected on paper: every
+slow listing would keep its own generation of the cache, and a scan would fill it with everything. Guards changed about 40 call sites.
+
+## Collection
+
+Reference counts were the starting design. But a copied branch has 24 children at random keys, so a publish of 100 files would update about 5,000 rows, and as
+many at its expiry. Mark and sweep runs when the store has grown by half. The cache's ring already lists every pointer to a stored page, so it is the set of roots, and
+nothing has to be pinned. One bit of a hash says whether the page has children, so marking reads no leaf.
+
+## Popular paths
+
+`large_catalog`, CPU time of one resolution with five components, three runs on a busy machine:
+
+| | 1 thread | 4 threads that do nothing else |
+|---|---|---|
+| A lock and a reference count for each page | 0.84-0.86 µs | 2.8-3.1 µs |
+| Taken once in a worker's turn of 100 requests | 0.98-0.99 µs | 1.25-1.56 µs |
+
+`arc-swap` was rejected on paper, because dropping one scans every thread's slots. A thread's cache that outlives a turn could be the last holder of a whole replaced catalog, and free it on a relay thread.
+
+## What we got wrong
+
+- Writing a snapshot after each MiB also purged the log that often, so a restarted origin would always have needed pages. Now the file is written apart from Raft's snapshots.
+- A large publish left its batches in the snapshot after its commit, since the commit's entry is short. The next start staged them again.
+- Checking a few root pages at a start misses a database that has lost its log. A commit counter does not.
+- Repair alone is too slow for a malformed database: a scan stops at the first bad page, so it found one a second. Such a store is now replaced.
+- The test that a removed path takes under 50 bytes of memory failed with 67, as states that are held no longer share arrays. It was replaced by tests of the cache's bound. Catalogs in format 6 pay that until their upgrade ends.
+
+## Not done
+
+- **An index of retained blobs.** Audits, the scrub, the bucket's collection and the index of published blobs still scan, at about 1 µs a path. The index must stay out of `Commit`, which
+  cannot make a million random insertions. A paged map suits it badly too: each batch of random keys rewrites most leaves. A local table, updated from the differences of
+  consecutive versions, is the plan.
+- **Backups** download every page, and hold them in memory. They can use the catch-up's requests once the origin can lease a manifest to a client.
+- **Open publications** keep their batches and drafts in memory. Storing drafts needs the symlink maps in pages first.
+- **Applying an entry reads its pages one by one**, and barriers wait meanwhile. They could be read in parallel when the entry is appended.
