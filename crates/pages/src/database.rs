@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -66,6 +66,8 @@ pub(crate) struct Database {
     /// Holds a shared lock for as long as this process may read.
     directory_handle: OnceLock<File>,
     readers: [Mutex<Option<Connection>>; READER_COUNT],
+    /// Spreads the threads that find no idle reader.
+    wait_count: AtomicUsize,
     has_read_only_index: AtomicBool,
     writer: Mutex<Writer>,
     pub counts: Mutex<Counts>,
@@ -121,6 +123,7 @@ impl Database {
             directory,
             directory_handle: OnceLock::new(),
             readers: Default::default(),
+            wait_count: AtomicUsize::new(0),
             has_read_only_index: AtomicBool::new(false),
             writer: Mutex::default(),
             counts: Mutex::default(),
@@ -163,24 +166,42 @@ impl Database {
         connection.map_err(convert_error)
     }
 
+    /// Returns `None` if the database has not been created.
+    fn acquire_reader(&self) -> io::Result<Option<MutexGuard<'_, Option<Connection>>>> {
+        let idle_reader = self.readers.iter().find_map(Mutex::try_lock);
+        let mut reader = idle_reader.unwrap_or_else(|| {
+            let index = self.wait_count.fetch_add(1, Relaxed);
+            self.readers[index % READER_COUNT].lock()
+        });
+        if reader.is_none() {
+            if !self.directory.join(FILE_NAME).try_exists()? {
+                return Ok(None);
+            }
+            match self.open_reader() {
+                Ok(connection) => *reader = Some(connection),
+                // A process that has run out of descriptors reads through the connections that it has.
+                Err(error) => {
+                    drop(reader);
+                    let mut readers = self.readers.iter().map(Mutex::lock);
+                    return readers
+                        .find(|reader| reader.is_some())
+                        .map(Some)
+                        .ok_or(error);
+                }
+            }
+        }
+        Ok(Some(reader))
+    }
+
     /// Returns the default if the database has not been created.
     fn run_query<T: Default>(
         &self,
         query: impl FnOnce(&Connection) -> rusqlite::Result<T>,
     ) -> io::Result<T> {
-        let idle_reader = self.readers.iter().find_map(Mutex::try_lock);
-        let mut reader = idle_reader.unwrap_or_else(|| {
-            let thread_hash = std::hash::BuildHasher::hash_one(
-                &rustc_hash::FxBuildHasher,
-                std::thread::current().id(),
-            );
-            self.readers[thread_hash as usize % READER_COUNT].lock()
-        });
-        let connection = match &mut *reader {
-            Some(connection) => connection,
-            None if !self.directory.join(FILE_NAME).try_exists()? => return Ok(T::default()),
-            None => reader.insert(self.open_reader()?),
+        let Some(mut reader) = self.acquire_reader()? else {
+            return Ok(T::default());
         };
+        let connection = reader.as_ref().expect("an acquired reader is open");
         query(connection).map_err(|error| {
             // The connection's cache could keep what a faulty read has returned.
             *reader = None;

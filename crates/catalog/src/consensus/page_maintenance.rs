@@ -5,10 +5,11 @@ use std::{io, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use splitkey_link::{Endpoint, wait_for_tick};
-use splitkey_pages::{Export, PageHash, PageStore};
+use splitkey_pages::{Export, PageHash, PageStore, catch_read_error};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
+    errors::ProposeError,
     messages::Request,
     metrics::METRICS,
     node::Node,
@@ -16,6 +17,7 @@ use super::{
     transport::run_with_timeout,
     types::get_newest_members,
 };
+use crate::state::{CatalogState, Command};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SAVE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -113,6 +115,19 @@ impl Node {
                 self.replace_unreadable_state().await;
             }
         }
+    }
+
+    /// A sole origin has no peer to repair a page from, and an entry that needs that page would stop all
+    /// serving for good. So it applies `command` to a copy of its state first.
+    pub(super) async fn check_readability(&self, command: &Command) -> Result<(), ProposeError> {
+        let store = self.storage.state.pages.get_current().store;
+        if !self.is_only_member() || store.get_statistics().stored_size == 0 {
+            return Ok(());
+        }
+        let (applied, command) = (self.storage.state.get_applied(), command.clone());
+        let apply_to_copy = move || drop(CatalogState::clone(&applied.catalog).apply(command));
+        (run_blocking(|| catch_read_error(apply_to_copy)).await)
+            .map_err(|error| ProposeError::NotCommitted(error.to_string()))
     }
 
     fn list_peers(&self) -> Vec<Endpoint> {

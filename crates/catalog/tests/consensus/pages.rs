@@ -210,6 +210,26 @@ async fn sole_origin_with_a_damaged_page_reads_the_others_and_applies_nothing_wr
     let state = cluster.get_catalog(0).read_barrier().await.unwrap();
     assert!(catch_read_error(|| find_blob(&state, DAMAGED_INDEX)).is_err());
     assert_eq!(find_blob(&state, 0), Some(create_blob(0, 0)));
+    let id = PublicationId {
+        base_generation: state.generation(),
+        nonce: 99,
+    };
+    let catalog = cluster.get_catalog(0);
+    (catalog
+        .propose(Command::Begin { id, time: 1 })
+        .await
+        .unwrap())
+    .unwrap();
+    let removal = Command::Stage {
+        id,
+        batch_index: 0,
+        changes: [Change::Remove(
+            CatalogPath::parse(get_path(DAMAGED_INDEX)).unwrap(),
+        )]
+        .into(),
+    };
+    let error = catalog.propose(removal).await.unwrap_err();
+    assert!(error.to_string().contains("cannot read page"), "{error}");
     publish_files(&cluster, 0..1, 1).await;
 }
 

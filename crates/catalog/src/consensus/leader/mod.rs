@@ -62,6 +62,7 @@ impl Node {
         command: Command,
         proposal: Proposal,
     ) -> Result<Outcome, ProposeError> {
+        self.check_readability(&command).await?;
         let voters_version = proposal.voters_version;
         let is_skipped = |applied: &Applied| applied.catalog.get_read_groups().skips(&command);
         let mut needs_prepare = is_skipped(&self.storage.state.get_applied());
