@@ -6,6 +6,8 @@ Every response resolves a path among 5 million, publishes must not pause respons
 generations must stay available. A read barrier waits until committed entries are applied, so the
 time to apply one log entry is a pause in serving.
 
+The chunks described here have since become [pages on disk](catalog-on-disk.md).
+
 ## Structure
 
 | Option | Result |

@@ -5,6 +5,6 @@
 - **Cause:** the catalog keeps every former symlink target, and 24 bytes for each former path.
 - **Fix:** catalog format 5 charges both to the commit's author. Past `max_former_symlink_size` or `max_former_paths`, a publisher can
   only remove paths. The records themselves cannot be dropped: the dates, the resume guard and immutability must know a path's former
-  content however long ago it was removed. So plain use still adds 24 bytes a path, and an administrator has no limit.
+  content however long ago it was removed. In catalog format 7 the paths' records are [on disk](../catalog-on-disk.md), so plain use adds no memory. Former symlinks are still in memory.
 - **Cost:** a long-lived publisher can reach a limit, which an operator must then raise.
 - **Test:** `X22`; `author_is_charged_once_for_each_former_path_and_symlink`.
