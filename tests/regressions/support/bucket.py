@@ -62,8 +62,10 @@ class S3Server:
             "-volume.max=64",
             "-volume.minFreeSpace=1MiB",
         ]
+        # A master creates its second volume only 15 s after its start, and writes wait for that.
+        environment = {**os.environ, "WEED_MASTER_VOLUME_GROWTH_COPY_1": "1"}
         with open(self.directory / "log", "wb") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd=self.directory)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd=self.directory, env=environment)
         try:
             is_ready = wait_until(self.try_create_bucket, 90)
             require_condition(is_ready, (self.directory / "log").read_text()[-2000:])

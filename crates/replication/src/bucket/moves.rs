@@ -30,6 +30,14 @@ const BATCH_CONCURRENCY: usize = 4;
 const REQUEST_COUNT: usize = 4;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// An origin has answered that it cannot use the bucket, which an operator must correct.
+#[derive(Debug, thiserror::Error)]
+#[error("{origin}: {cause}")]
+pub(super) struct AccessError {
+    origin: String,
+    cause: String,
+}
+
 /// Returns the verified stream of `segment`, from this origin's disk or from wherever else it is. Blocks.
 fn read_encoded_segment(store: &BlobStore, segment: Segment) -> io::Result<Vec<Bytes>> {
     let result: Result<Vec<_>, _> = store.encode_range(segment.blob, segment.range()).collect();
@@ -75,6 +83,9 @@ impl Replicator {
         let state = self.0.catalog.read_barrier().await?;
         if target.get_phases().contains(&state.get_store_phase()) {
             return Ok(state.get_bucket().get_summary().phase_version);
+        }
+        if let (StoreKind::Bucket, Err(error)) = (target, self.0.bucket.get_bucket()) {
+            bail!(AccessError { origin: self.0.name.clone(), cause: error.to_string() });
         }
         let marker = match state.get_bucket().get_summary().marker {
             Some(marker) => marker,
@@ -125,7 +136,7 @@ impl Replicator {
             )
             .await
             {
-                Ok(Ok(Some(cause))) => bail!("{}: {cause}", peer.name),
+                Ok(Ok(Some(cause))) => bail!(AccessError { origin: peer.name.clone(), cause }),
                 Ok(Ok(None)) => Ok(()),
                 _ if needs_all => bail!("{} does not answer", peer.name),
                 _ => Ok(()),

@@ -5,6 +5,7 @@ use splitkey_admin_api::bucket::{GetBucketReport, ResumeCollection, StartMove};
 use splitkey_catalog::state::BucketCommand;
 use splitkey_link::rpc::{self, Routes};
 
+use super::moves::AccessError;
 use crate::{
     Replicator,
     admin::RequestError,
@@ -39,10 +40,10 @@ impl Replicator {
                 Ok(reporter.create_bucket_report())
             })
             .add_rpc(StartMove, async move |_, target| {
-                Ok(mover
-                    .start_move(target)
-                    .await
-                    .map_err(RequestError::from_transient)?)
+                mover.start_move(target).await.map_err(|error| match error.is::<AccessError>() {
+                    true => (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")),
+                    false => RequestError::from_transient(error).into(),
+                })
             })
             .add_rpc(ResumeCollection, async move |_, ()| {
                 resumer.resume_collection().await
