@@ -85,3 +85,16 @@ def test_takedown_purges_objects_packs_and_caches_and_can_be_lifted():
             run_checked(cluster, "takedown", "--lift", blob_hash)
         assert "uploaded 2 blobs" in cluster.publish_files(files).output
         cluster.check_files(secrets)
+
+
+def test_orphans_beyond_one_page_are_deleted_and_other_keys_stay():
+    settings = [*PROMPT_COLLECTION, "publishing.audit_interval=1h"]
+    with S3Server() as server, BucketCluster(server, 1, origin_settings=settings) as cluster:
+        [recorded_key] = server.list_objects()
+        directory = recorded_key.rsplit("/", 1)[0]
+        other_keys = [f"{directory}/notes.txt", "site/0123456789abcd-0/00000000/0000000000000001.0"]
+        for key in other_keys + [f"{directory}/{nonce:016x}.0" for nonce in range(1100)]:
+            server.write_object(key, b"x")
+        cluster.edit_config(cluster.origins[0], 'audit_interval = "1h"', 'audit_interval = "200ms"')
+        cluster.restart_origins()
+        assert wait_until(lambda: set(server.list_objects()) == {recorded_key, *other_keys}, 60, 0.5)

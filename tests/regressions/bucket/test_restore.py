@@ -66,3 +66,19 @@ def test_rehearsal_reads_the_bucket_and_deletes_nothing(tmp_path):
         cluster.wait_for_rounds(4, site_config)
         cluster.check_files(FILES)
         run_checked(cluster, "export", tmp_path / "other-copy", config=config)
+
+
+def test_replaced_cluster_stops_deleting(tmp_path):
+    with S3Server() as server, BucketCluster(server, 4, origin_settings=PROMPT_COLLECTION) as cluster:
+        *members, spare = cluster.origins
+        cluster.publish_files(FILES)
+        run_checked(cluster, "origins remove", spare["name"])
+        run_checked(cluster, "backup", "--catalog-only", tmp_path / "backup")
+        config, former_config = isolate_origins(cluster, [spare]), cluster.create_admin_config(members)
+        run_checked(cluster, "restore", "--replace-site", tmp_path / "backup", config=spare["config"])
+        start_nodes(cluster, [spare])
+        assert wait_until(lambda: "later epoch" in str(cluster.get_store_report(former_config)), 60)
+        run_checked(cluster, "takedown", "/package", config=former_config)
+        assert not wait_until(lambda: not server.find_keys(FILES["package"]), 4, 0.5)
+        run_checked(cluster, "export", tmp_path / "copy", config=config)
+        assert (tmp_path / "copy/package").read_bytes() == FILES["package"]

@@ -34,7 +34,10 @@ XML_NAMESPACE = "{http://s3.amazonaws.com/doc/2006-03-01/}"
 
 
 class S3Server:
-    """SeaweedFS. It checks the signature of each signed request; this class's own requests are anonymous."""
+    """SeaweedFS. It checks the signature of each signed request; this class's own requests are anonymous.
+
+    Its master accepts a second write only 15 s after its start, so a cluster takes that long to publish.
+    """
 
     def __enter__(self):
         require_condition(WEED.exists(), f"{WEED} is missing; run scripts/install-dependencies")
@@ -62,10 +65,8 @@ class S3Server:
             "-volume.max=64",
             "-volume.minFreeSpace=1MiB",
         ]
-        # A master creates its second volume only 15 s after its start, and writes wait for that.
-        environment = {**os.environ, "WEED_MASTER_VOLUME_GROWTH_COPY_1": "1"}
         with open(self.directory / "log", "wb") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd=self.directory, env=environment)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd=self.directory)
         try:
             is_ready = wait_until(self.try_create_bucket, 90)
             require_condition(is_ready, (self.directory / "log").read_text()[-2000:])
@@ -78,6 +79,9 @@ class S3Server:
         self.process.kill()
         self.process.wait()
         shutil.rmtree(self.directory, ignore_errors=True)
+        for port in range(self.port - 5, self.port + 2, 2):
+            for path in Path("/tmp").glob(f"seaweedfs-*-grpc-{port}.sock"):
+                path.unlink(missing_ok=True)
 
     def try_create_bucket(self):
         with contextlib.suppress(OSError, http.client.HTTPException):
@@ -194,8 +198,10 @@ class FaultyProxy(http.server.ThreadingHTTPServer):
 
     request_queue_size = 1024
 
-    def __init__(self, target_port):
+    def __init__(self, target_port, tls_context=None):
         super().__init__(("127.0.0.1", 0), FaultyRequestHandler)
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_side=True)
         self.target_port, self.faults, self.delay = target_port, {}, 0
         self.request_counts, self.response_sizes = collections.Counter(), collections.Counter()
         threading.Thread(target=self.serve_forever, daemon=True).start()

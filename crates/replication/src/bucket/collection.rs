@@ -338,7 +338,7 @@ pub(super) async fn collect_periodically(replicator: Replicator) {
     let (mut collector, mut ended_at) = (Collector::default(), Instant::now());
     loop {
         replicator.wait_for_state(needs_collection).await;
-        sleep(MIN_INTERVAL).await;
+        splitkey_link::wait_for_tick(MIN_INTERVAL).await;
         let (state, error) = (
             replicator.get_applied_state(),
             &replicator.0.bucket.collection_error,

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use splitkey_bucket::{Bucket, BucketError};
 use splitkey_catalog::{CatalogState, state::StorePhase};
-use tokio::time::sleep;
+use splitkey_link::wait_for_tick;
 
 use crate::Replicator;
 
@@ -109,7 +109,7 @@ pub(super) async fn follow_source_role(replicator: Replicator) {
             (store.is_only_store).store(phase == StorePhase::Bucket, Relaxed);
             let is_failing = store.bucket.as_ref().is_none_or(Bucket::is_failing);
             store.is_failing.store(is_failing, Relaxed);
-            sleep(TICK_INTERVAL).await;
+            wait_for_tick(TICK_INTERVAL).await;
         }
         store.is_only_store.store(false, Relaxed);
         store.is_in_use.store(false, Relaxed);
@@ -129,6 +129,6 @@ pub(super) async fn check_marker_periodically(replicator: Replicator) {
                 .check_marker(&replicator.get_applied_state())
                 .await;
         }
-        sleep(TICK_INTERVAL).await;
+        wait_for_tick(TICK_INTERVAL).await;
     }
 }

@@ -85,7 +85,10 @@ impl Replicator {
             return Ok(state.get_bucket().get_summary().phase_version);
         }
         if let (StoreKind::Bucket, Err(error)) = (target, self.0.bucket.get_bucket()) {
-            bail!(AccessError { origin: self.0.name.clone(), cause: error.to_string() });
+            bail!(AccessError {
+                origin: self.0.name.clone(),
+                cause: error.to_string()
+            });
         }
         let marker = match state.get_bucket().get_summary().marker {
             Some(marker) => marker,
@@ -136,7 +139,10 @@ impl Replicator {
             )
             .await
             {
-                Ok(Ok(Some(cause))) => bail!(AccessError { origin: peer.name.clone(), cause }),
+                Ok(Ok(Some(cause))) => bail!(AccessError {
+                    origin: peer.name.clone(),
+                    cause
+                }),
                 Ok(Ok(None)) => Ok(()),
                 _ if needs_all => bail!("{} does not answer", peer.name),
                 _ => Ok(()),
@@ -212,12 +218,12 @@ impl Replicator {
         }
     }
 
-    /// Has `copy` move each retained blob that is not at the target.
+    /// Has `copy` move each retained blob that is not at the target, and returns their number.
     async fn move_blobs<Copy: Future<Output = anyhow::Result<()>>>(
         &self,
         state: Arc<CatalogState>,
         copy: impl Fn(Vec<BlobRef>) -> Copy,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<usize> {
         let search = self.run_blocking(move |_| {
             let (mut blobs, mut seen) = (Vec::new(), FxHashSet::default());
             let is_from_bucket = !state.get_store_phase().writes_to_bucket();
@@ -253,7 +259,7 @@ impl Replicator {
                 async move { copying.await.map(|()| (count, size)) }
             })
             .buffer_unordered(BATCH_CONCURRENCY);
-        let mut outcome = Ok(());
+        let mut outcome = Ok(blobs.len());
         while let Some(result) = results.next().await {
             match result {
                 Ok((count, size)) => update_progress(&|progress| {
@@ -269,7 +275,7 @@ impl Replicator {
         outcome
     }
 
-    /// Every commit since the move began has put its own blobs at the target, so one pass is enough.
+    /// Every commit since the move began has put its own blobs at the target.
     async fn run_move_pass(&self) -> anyhow::Result<()> {
         let state = Arc::new(CatalogState::clone(&*self.0.catalog.read_barrier().await?));
         let marker = state.get_bucket().get_summary().marker.unwrap_or_default();
@@ -281,7 +287,10 @@ impl Replicator {
                         None => Ok(()),
                     }
                 };
-                self.move_blobs(state.clone(), copy).await?;
+                // A pass may take days, and an object that is damaged meanwhile still has its local copies.
+                if self.move_blobs(state.clone(), copy).await? > 0 {
+                    return Ok(());
+                }
                 Ok(self
                     .propose_bucket_command(create_phase_command(
                         &state,

@@ -131,6 +131,6 @@ pub(super) async fn update_metrics_periodically(replicator: Replicator) {
         if report.url.is_none() && report.error.is_none() {
             replicator.wait_for_state(is_bucket_in_use).await;
         }
-        tokio::time::sleep(UPDATE_INTERVAL).await;
+        splitkey_link::wait_for_tick(UPDATE_INTERVAL).await;
     }
 }

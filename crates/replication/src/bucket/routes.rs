@@ -40,10 +40,13 @@ impl Replicator {
                 Ok(reporter.create_bucket_report())
             })
             .add_rpc(StartMove, async move |_, target| {
-                mover.start_move(target).await.map_err(|error| match error.is::<AccessError>() {
-                    true => (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")),
-                    false => RequestError::from_transient(error).into(),
-                })
+                mover
+                    .start_move(target)
+                    .await
+                    .map_err(|error| match error.is::<AccessError>() {
+                        true => (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")),
+                        false => RequestError::from_transient(error).into(),
+                    })
             })
             .add_rpc(ResumeCollection, async move |_, ()| {
                 resumer.resume_collection().await

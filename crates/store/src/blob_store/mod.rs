@@ -131,6 +131,8 @@ impl BlobStore {
     /// store. That process removes no blob before [`Self::release_removal_lock`] or the end of this
     /// one, because it does not know this one's pins.
     pub fn hand_over(&self) -> io::Result<()> {
+        self.get_segment_cache()
+            .inspect(|cache| cache.stop_writing());
         self.0.ownership.hand_over()
     }
 

@@ -141,7 +141,7 @@ impl CacheDisk {
             if let Some((segment, class)) = entry.file_name().to_str().and_then(parse_segment_name)
                 && !self.contains(segment)
             {
-                self.insert_segment(segment, class, self.config.size);
+                self.update_index(Some((segment, class)), self.config.size);
             }
         }
     }
@@ -170,22 +170,23 @@ impl CacheDisk {
 
     pub fn write_segment(&self, content: &VerifiedSegment, class: CacheClass) -> io::Result<()> {
         let segment = content.get_segment();
-        let result =
-            (self.write_file(content, class)).and_then(|()| self.measure_capacity(segment));
+        // This comes first, so that a cache on a disk that something else has filled shrinks.
+        let capacity = self.measure_capacity()?;
+        self.update_index(None, capacity);
+        let result = self.write_file(content, class);
         self.has_failed.store(result.is_err(), Relaxed);
         match result {
-            Ok(capacity) => self.insert_segment(segment, class, capacity),
+            Ok(()) => self.update_index(Some((segment, class)), capacity),
             Err(_) => drop(self.remove_segment(segment)),
         }
-        result.map(drop)
+        result
     }
 
-    /// Returns the size to which the cache can grow, now that the unindexed `segment` has been written.
-    fn measure_capacity(&self, segment: Segment) -> io::Result<u64> {
+    /// Returns the size that the cache may have, given the free space.
+    fn measure_capacity(&self) -> io::Result<u64> {
         let status = fstatvfs(&self.directory)?;
         let max_reserve = status.f_blocks * status.f_frsize / MAX_RESERVE_DIVISOR;
-        let used_size = self.get_used_size() + get_disk_size(&segment);
-        let capacity = (used_size + status.f_bavail * status.f_frsize)
+        let capacity = (self.get_used_size() + status.f_bavail * status.f_frsize)
             .saturating_sub(self.config.min_free_space.min(max_reserve));
         Ok(capacity.min(self.config.size))
     }
@@ -210,13 +211,14 @@ impl CacheDisk {
         file.write_all(&proof)
     }
 
-    fn insert_segment(&self, segment: Segment, class: CacheClass, capacity: u64) {
+    /// Inserts `entry`, and deletes what exceeds `capacity`.
+    fn update_index(&self, entry: Option<(Segment, CacheClass)>, capacity: u64) {
         let guard = self.insertion_lock.lock();
         let reserved_size = (capacity / MIN_COPY_DIVISOR).min(self.copies.weight());
         // A capacity of 0 would reset an index's fraction of reused segments.
         self.owned
             .set_capacity((capacity - reserved_size).max(MIN_FILE_SIZE));
-        if class == CacheClass::Owned {
+        if let Some((segment, CacheClass::Owned)) = entry {
             self.owned.insert(segment, ());
         }
         let spare_size = capacity.saturating_sub(self.owned.weight());
@@ -225,7 +227,7 @@ impl CacheDisk {
                 .max(capacity / MIN_COPY_DIVISOR)
                 .max(MIN_FILE_SIZE),
         );
-        if class == CacheClass::Copy {
+        if let Some((segment, CacheClass::Copy)) = entry {
             self.copies.insert(segment, ());
             let remaining_size = capacity.saturating_sub(self.copies.weight());
             self.owned.set_capacity(remaining_size.max(MIN_FILE_SIZE));

@@ -9,7 +9,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -51,6 +51,7 @@ pub struct CacheUsage {
 pub struct SegmentCache {
     disks: Vec<Arc<CacheDisk>>,
     unopened_disk_count: u64,
+    is_read_only: AtomicBool,
     corrupt_segment_count: AtomicU64,
 }
 
@@ -63,6 +64,7 @@ impl SegmentCache {
         let cache = Self {
             disks: configs.iter().filter_map(open_disk).collect(),
             unopened_disk_count: errors.len() as u64,
+            is_read_only: AtomicBool::new(false),
             corrupt_segment_count: AtomicU64::new(0),
         };
         (cache, errors)
@@ -115,10 +117,15 @@ impl SegmentCache {
         }
     }
 
+    /// A successor indexes the directories only once, so it would never evict a later file.
+    pub(crate) fn stop_writing(&self) {
+        self.is_read_only.store(true, Relaxed);
+    }
+
     /// `content` must be a whole segment. It goes to the next disk if a write fails.
     pub(crate) fn write_segment(&self, content: &VerifiedSegment, class: CacheClass) {
         let segment = content.get_segment();
-        if self.contains(segment) {
+        if self.is_read_only.load(Relaxed) || self.contains(segment) {
             return;
         }
         // Weighted rendezvous hashing fills the disks in proportion to their sizes.

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use super::*;
 
 mod archives;
+mod bucket;
 mod commits;
 mod conflicts;
 mod dates;
