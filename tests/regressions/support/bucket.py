@@ -51,14 +51,14 @@ class S3Server:
             {"name": "anonymous", "actions": actions},
         ]
         (self.directory / "s3.json").write_text(json.dumps({"identities": identities}))
-        command = [WEED, "server", f"-dir={self.directory}", "-ip=127.0.0.1", "-master.telemetry=false", "-s3"]
+        # Its sockets in /tmp are named by port, and cases in other network namespaces may use the same ports.
+        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /tmp && exec "$@"']
+        command += [self.directory, WEED, "server", "-dir=/tmp", "-ip=127.0.0.1", "-master.telemetry=false", "-s3"]
         for index, service in enumerate(("master", "volume", "filer", "s3")):
             port = base_port + 2 * index
             command += [f"-{service}.port={port}", f"-{service}.port.grpc={port + 1}"]
         command += [
-            f"-s3.config={self.directory}/s3.json",
-            f"-s3.localSocket={self.directory}/s3.sock",
-            f"-filer.localSocket={self.directory}/filer.sock",
+            "-s3.config=/tmp/s3.json",
             "-s3.port.iceberg=0",
             "-master.peers=none",
             "-master.volumeSizeLimitMB=2048",
@@ -79,9 +79,6 @@ class S3Server:
         self.process.kill()
         self.process.wait()
         shutil.rmtree(self.directory, ignore_errors=True)
-        for port in range(self.port - 5, self.port + 2, 2):
-            for path in Path("/tmp").glob(f"seaweedfs-*-grpc-{port}.sock"):
-                path.unlink(missing_ok=True)
 
     def try_create_bucket(self):
         with contextlib.suppress(OSError, http.client.HTTPException):
