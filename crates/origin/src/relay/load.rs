@@ -169,6 +169,7 @@ impl LoadSampler {
     pub fn sample_load(
         &mut self,
         get_barrier_latency: impl FnOnce() -> Duration,
+        active_worker_count: usize,
         now: Instant,
     ) -> Option<OriginLoad> {
         let elapsed = Some(now - self.sampled_at).filter(|time| *time >= SAMPLE_INTERVAL)?;
@@ -180,6 +181,8 @@ impl LoadSampler {
             let amount = self.totals[index] - previous_totals[index];
             amount / (self.config.rates[index] * elapsed.as_secs_f64())
         });
+        // A busy thread passes work to sleeping ones before edges need to.
+        let thread = thread * active_worker_count as f64 / self.config.core_count;
         let limit_utilization = connection_utilization.max(uplink).max(handshakes);
         let share = self.controller.update_share(limit_utilization.max(thread));
         let disk_delay = OriginLoad::round_disk_delay(self.config.disk_delay.get_delay(now));

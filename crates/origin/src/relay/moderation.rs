@@ -14,7 +14,7 @@ use splitkey_link::frame::ReadTime;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(64);
 /// From this many inputs per second at all workers together, the configured interval applies in full.
-const FULL_RATE: f64 = 16_000.0;
+const FULL_RATE: f64 = 32_000.0;
 /// Each interval divides the longer ones, so that origins with different intervals share read times.
 const INTERVAL_FRACTIONS: [f64; 3] = [1.0, 0.5, 0.25];
 const MIN_INPUTS_PER_INTERVAL: f64 = 3.0;
@@ -113,11 +113,11 @@ mod tests {
         let cases = [
             (0, 1, 0),
             (2, 1, 0),
-            (5, 1, 1000),
-            (9, 1, 2000),
-            (20, 1, 4000),
-            (5, 4, 4000),
-            (2, 2, 0),
+            (10, 1, 1000),
+            (18, 1, 2000),
+            (40, 1, 4000),
+            (10, 4, 4000),
+            (2, 4, 0),
         ];
         for (input_count, worker_count, interval) in cases {
             for _ in 0..200 {

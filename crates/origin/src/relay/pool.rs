@@ -12,10 +12,11 @@ use prometheus::{IntGauge, register_int_gauge};
 
 use super::{poller::WorkerWaker, shard::Shard, utilization::Utilization};
 
-/// Above this utilization of any worker, requests would queue, so twice as many workers become active.
-const MAX_UTILIZATION: f64 = 0.5;
+/// Above this utilization of any worker, twice as many become active. It is high because much of a
+/// lightly loaded worker's time is the cost of waking up, which shrinks as its turns grow.
+const MAX_UTILIZATION: f64 = 0.85;
 /// Workers are merged while the sum of two stays below this.
-const MAX_MERGED_UTILIZATION: f64 = 0.45;
+const MAX_MERGED_UTILIZATION: f64 = 0.75;
 
 static ACTIVE_WORKERS: LazyLock<IntGauge> = LazyLock::new(|| {
     register_int_gauge!(
@@ -47,7 +48,7 @@ impl Scaling {
             _ if worker_index >= count => {}
             Utilization::Saturated => {
                 self.utilizations[worker_index] = None;
-                count = worker_count;
+                count = worker_count.min(2 * count);
             }
             Utilization::Mean(utilization) => {
                 self.utilizations[worker_index] = Some(utilization);
@@ -151,13 +152,13 @@ mod tests {
     fn active_workers_follow_the_load() {
         let mut scaling = Scaling::new(12);
         for (core_count, expected_count) in [
-            (0.4, 1),
-            (0.6, 2),
-            (0.47, 2),
-            (3.0, 8),
-            (9.0, 12),
-            (1.0, 3),
-            (0.2, 1),
+            (0.8, 1),
+            (0.9, 2),
+            (0.8, 2),
+            (5.0, 8),
+            (11.0, 12),
+            (2.0, 3),
+            (0.5, 1),
         ] {
             assert_eq!(
                 settle_scaling(&mut scaling, core_count),
@@ -168,9 +169,10 @@ mod tests {
     }
 
     #[test]
-    fn saturation_activates_all_workers_until_each_has_reported() {
+    fn saturation_doubles_the_workers_until_each_has_reported() {
         let mut scaling = Scaling::new(4);
-        assert_eq!(scaling.record_utilization(0, Utilization::Saturated), 4);
+        let counts = [0; 3].map(|index| scaling.record_utilization(index, Utilization::Saturated));
+        assert_eq!(counts, [2, 4, 4]);
         let counts =
             [1, 2, 3, 0].map(|index| scaling.record_utilization(index, Utilization::Mean(0.01)));
         assert_eq!(counts, [4, 4, 4, 1]);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
 /// A worker is saturated after two such periods in a row above [`SATURATION`]. One alone may be a
 /// preemption.
-const BURST_PERIOD: Duration = Duration::from_millis(5);
+const BURST_PERIOD: Duration = Duration::from_millis(10);
 const SATURATION: f64 = 0.95;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,11 +85,11 @@ mod tests {
     }
 
     #[test]
-    fn one_preemption_is_no_saturation_but_ten_busy_milliseconds_are() {
+    fn one_preemption_is_no_saturation_but_twenty_busy_milliseconds_are() {
         assert_eq!(
             collect_samples(&[[50, 0], [0, 150]]),
             [Utilization::Mean(0.25)]
         );
-        assert_eq!(collect_samples(&[[1, 0]; 10]), [Utilization::Saturated]);
+        assert_eq!(collect_samples(&[[1, 0]; 20]), [Utilization::Saturated]);
     }
 }

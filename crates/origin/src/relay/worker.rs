@@ -89,8 +89,11 @@ impl Worker {
                 self.pool.record_utilization(self.index, sample);
             }
             self.exchange_shards();
-            if let Some(load) = load_sampler.sample_load(|| self.catalog.get_barrier_latency(), now)
-            {
+            if let Some(load) = load_sampler.sample_load(
+                || self.catalog.get_barrier_latency(),
+                self.active_worker_count,
+                now,
+            ) {
                 self.load = load;
             }
             self.read_input(system_time, now);

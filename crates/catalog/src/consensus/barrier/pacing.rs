@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(64);
 /// From this many requests per second, the configured interval applies in full.
-const FULL_RATE: f64 = 6000.0;
+const FULL_RATE: f64 = 12_000.0;
 
 pub struct Pacing {
     sample_start_time: Instant,
