@@ -15,6 +15,7 @@ seen once) and T (faults of the tests).
 - [Thread-per-core against work stealing at the origin](origin-threading.md)
 - [Small requests and mixed traffic at the origin](small-requests.md)
 - [An origin below saturation](light-load.md)
+- [The origin's fixed costs](fixed-costs.md)
 - [Pipelines that do not drain](pipelines.md)
 - [Tag scheduler](tag-scheduler.md)
 - [The origin's cost per byte on daily traffic](tagging-cost.md)
@@ -65,6 +66,7 @@ seen once) and T (faults of the tests).
 - [Read barrier](read-barrier.md)
 - [Regional barriers](regional-barriers.md)
 - [Leader failover and large catalogs](leader-failover.md)
+- [Slow origins](slow-origins.md)
 - [Rejoin and recovery](rejoin-and-recovery.md)
 - [Cluster identity](cluster-identity.md)
 - [Delayed administrative requests](request-order.md)

@@ -1,6 +1,6 @@
 # H210: a slow leader stayed the leader
 
-A leader that ran for 30 ms of each 300 ms never missed an election timeout. Every publish, and every request during one, waited for it.
+A leader that ran for 30 ms of each 300 ms never missed an election timeout. Every publish waited for it.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 Trigger: the leader of three origins runs for 30 ms of each 300 ms, or (--loss) loses 15% of its packets.
 Expected: another origin leads, `status` names the slow one, and publishes and requests succeed.
-Got: every publish, and every request that arrives during one, waits for the slow origin. `status` reports no problem.
+Got: every publish waits for the slow origin. `status` reports no problem.
 
 --healthy has no fault, and expects the leader to stay.
 """
