@@ -14,3 +14,60 @@ At 20 publishes a second, the site-wide limit of 1,000 generations left 50 s of 
 
 Thinning broke an assumption that truncation had hidden: a publisher reads the generation at which it began, and that number belongs to whichever archive
 committed last. It was refused once that archive had dropped it. Now a marker stands for every run of expired versions, so any number can be read for an archive that still has its version.
+
+## Dates
+
+Each commit advanced one site-wide date by a second, and an hour ahead of the clock commits queued for one a second. Dates by path do not end that by themselves:
+a busy file, and the root's listing, still need 20 dates a second, and HTTP has one.
+
+| Option | Result |
+|---|---|
+| Let a busy path's date run ahead | 19 days for each day, and a loss of history has no bound for the lost dates |
+| Repeat the date, and match no condition | apt, wget and curl compare the date of a 200 themselves |
+| Send no date until its second is over by the origin's clock | A fast clock serves a date that the next commit repeats |
+| Keep the latest date out of responses until the log releases it; meanwhile changes reuse it (chosen) | One `Option` in the state. No commit waits |
+
+- **The lead is an hour.** A minute was built first, which keeps busy listings near the clock. The fault suite then reported 3,459 responses without `Last-Modified`: it publishes several
+  times a second, as a user's burst does. With an hour, a site that 0.4.0 never throttled sees no difference.
+- **Indirections stay site-wide.** The proof that a change date is safe needs a symlink to be later than all that it has led to, and each later node to be later than the symlink. So
+  symlinks, settings and takedowns take the site's latest date, and later changes follow that. A target such as `a/../b` puts `a`'s date on a path outside `a`, so one such symlink makes every date site-wide.
+- **A reused date is no identity.** The comparison behind moved symlinks, the listing's `ETag`, the cache of listing lengths and the takedown version had all used dates as versions.
+  `withheld_dates_never_validate_other_content` checks 121 request paths after each step of 300 histories with rollbacks, removals and moved symlinks.
+- **Not built: one rule in place of the searches through a URL's history.** Taking the maximum over a file and each changed symlink or rule is safe only with the file's publish time, because two modification times below
+  the rule's date would give one date. So it redates every unchanged file behind a moved symlink or a new root, which the manual of 0.4.0 rules out, and mixed clusters would need the searches anyway.
+- A client that gets no date uses its own clock. If that is over an hour fast, it can later send a date that matches another version.
+
+Every commit resolved all moved symlinks again. An index from the subtrees that each one's resolution reads now selects those that a change can reach.
+
+## Conflicts
+
+Commands conflicted by prefix, so 20 publishers in one archive ran at the rate of one. Now each commit leaves a *footprint*: what it compared and what it changed, as sets of subtrees that widen to fit 128 KiB.
+The commit merges its draft into the current tree, at a cost that follows the change.
+
+| Option | Result |
+|---|---|
+| Conflict only on writes to the same path | An older scan undoes what a later one has confirmed (L16), and `--delete` misses a new file |
+| The publisher checks the later changes and retries | It loses every race at 20 commits a second |
+| A Bloom filter of the compared paths | The false positives of thousands of later commits add up |
+| Apply the batches again at the commit | Seconds for a large publish, while responses wait |
+
+A draft that is rebuilt from a snapshot sees later holds and former contents. While overlapping drafts died at once that was harmless; now it would make replicas disagree on a `Stage`.
+So a batch is first checked against the later commits, and a commit ends the drafts that have changed its paths. `concurrent_commits_equal_their_serial_execution` checks both.
+
+Conflicts and repeated commits had been decided from retained generations, which thinning removes. They use a log of 16,384 footprints, and beyond it the last number of each prefix.
+Moving the older half of too many prefixes to their parents was wrong: one top-level prefix became `/`, which overlaps everything. Only a crowded directory is merged.
+
+## Regions
+
+One lock held each commit for three wide-area round trips, and its `Prepare` sent every request to the majority. Now a `Prepare` names the commit's paths and any number are open. A regional
+barrier passes, and each request checks what its resolution reads against the open paths; only a match takes a majority barrier, in a queue of its own.
+
+`consensus/model/open_changes.rs` finds no stale read with three concurrent changes, or two with an abort and a new layout. It finds one if the request's check, the commit's check of its paths
+or the check for an abort is left out, or if a commit shares a round of acknowledgements that began before its `Prepare`. The first model let the reader apply and sample step by step, and took 390 s. Positions only advance,
+so the worst read samples at its start and has applied any prefix: 2 s. `open_change_affects_every_request_whose_response_it_alters` checks real resolutions.
+
+That left other paths' p99 at three to seven times its value without publishes. A group's proof waited for whatever the partner had applied, which is a new entry 100 times a second, and an acknowledgement
+arrived together with the entry that it named. Now the proof waits only for acknowledged entries, and the leader asks 20 ms after the commit.
+
+By reading, a publish from Asia took 14 round trips to the majority and three log writes. Queries of a generation need no barrier, the first probe's generation is the base, `Begin` and the first batch are one entry,
+the check of the logs' space runs during the comparison, and the count of copies runs beside the wait for the other origins.

@@ -69,7 +69,7 @@ regions, found no violation in 407 confirmed writes.
 
 The p99 stays at the majority's round trip, because a region sees an open `Prepare` for about 270 ms of every 10 s: the round
 trip to the farthest group, plus the commit. A `Prepare` that named the changed paths would leave other requests regional. It
-needs the draft's tree on the request path, listings and symlinks included, and was not built.
+was [built later](publish-rate.md#regions).
 
 ## A leader that cannot reach a region
 

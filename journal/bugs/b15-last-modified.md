@@ -50,3 +50,8 @@ listings, moved symlinks and settings. Commits wait 2 s each until the clock cat
 No design can lower the date of a URL that has been served. What can be removed is the spread to other URLs and the delay: both come from one sequence of dates for the whole site. A
 listing or a symlink would take the later of the clock and its own previous date plus a second, as a file already does. The proof that a change date is safe
 (`state/resolve.rs`) rests on that one sequence, and so does the bound that a loss of history relies on, so this belongs to the same redesign.
+
+## Dates by path
+
+[Each directory now has its own sequence of dates](../publish-rate.md#dates). After clocks were ahead no commit waits, and other directories keep to the clock until a symlink,
+the settings or a takedown changes. What was changed under the wrong clock stays ahead, and the returning symlink is as before.

@@ -20,3 +20,8 @@
 
 Without `--delete`, a confirmation also records the subtrees that it did compare, refined from the top while they fit in 4 KiB. It conflicts only
 with changes there. A source with more than about 100 top-level names still counts as its whole prefix.
+
+## Footprints
+
+[Every commit records what it has compared and changed](../publish-rate.md#conflicts), in up to 128 KiB each, so the limit is about 3,000 top-level names.
+`slow_job_commits_beside_a_source_with_thousands_of_names` has 2,000.

@@ -235,6 +235,8 @@ define_requests! {
     "takedowns-since": GetTakedownsSince { generation: u64 } -> BTreeSet<BlobRef>;
     /// Like `begin` and then [`Stage`] of the first batch, in one log entry. It needs catalog format 7.
     "begin-staged": BeginStaged { begin: BeginScoped, changes: Arc<[Change]> } -> u64;
+    /// Like [`Replicate`] and then `commit`, whose count of the copies runs meanwhile. It needs catalog format 7.
+    "replicate-and-commit": ReplicateAndCommit { commit: Commit, timeout: Duration } -> u64;
 }
 
 impl FindAbsent {

@@ -12,7 +12,7 @@ use splitkey_admin_api::{
     publishing::{
         Abandon, Abort, BeginScoped, BeginStaged, Call, CheckLogSpace, CheckSpace, Commit,
         FindMissing, GetCapabilities, GetFormatVersion, GetGeneration, GetTakedowns, Prefetch,
-        Replicate, Stage, get_unix_time, split_changes,
+        Replicate, ReplicateAndCommit, Stage, get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{
@@ -29,6 +29,8 @@ use super::{
 };
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+/// The longest wait for the other origins' copies that a commit's own request includes.
+const MAX_JOINED_REPLICATION: Duration = Duration::from_secs(2);
 /// Attempts that may lose to another publisher, however long each one takes.
 const MIN_ATTEMPT_COUNT: usize = 5;
 const CONFLICT_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -274,16 +276,21 @@ impl Publication<'_> {
                 true => records.clear(),
                 false => batch_count = self.stage_changes(id, 0, &plan.changes).await?,
             }
+            let mut replication_timeout = None;
             if !plan.sources.is_empty() {
                 let upload_start = Instant::now();
                 self.upload_missing(&plan.sources).await?;
                 // An origin refuses the requests for a blob that it is still fetching.
-                session
-                    .call(Replicate {
-                        id,
-                        timeout: 2 * upload_start.elapsed(),
-                    })
-                    .await?;
+                let timeout = 2 * upload_start.elapsed();
+                // The count of the copies must be recent, so it joins only a short wait.
+                if is_staged
+                    && timeout <= MAX_JOINED_REPLICATION
+                    && self.request.prefetch_timeout.is_none()
+                {
+                    replication_timeout = Some(timeout);
+                } else {
+                    session.call(Replicate { id, timeout }).await?;
+                }
             }
             // Taken by the first attempt that gets this far, so that edges cannot delay the retries too.
             if let Some(timeout) = self.request.prefetch_timeout.take() {
@@ -301,7 +308,8 @@ impl Publication<'_> {
                 batch_count = self.stage_changes(id, batch_count, &changes).await?;
                 plan.changes.extend(changes);
             }
-            self.commit(id, batch_count, &plan.sources).await
+            self.commit(id, batch_count, &plan.sources, replication_timeout)
+                .await
         };
         tokio::select! {
             result = steps => result,
@@ -410,12 +418,13 @@ impl Publication<'_> {
         id: PublicationId,
         batch_count: usize,
         sources: &[(BlobRef, SourceFile)],
+        replication_timeout: Option<Duration>,
     ) -> Result<u64> {
         let (session, description) = (self.session, self.request.description.clone());
-        let request = &Commit {
+        let create_request = &|| Commit {
             id,
             batch_count,
-            description,
+            description: description.clone(),
         };
         let was_refused = &AtomicBool::new(false);
         let commit = session.run_transfer_with_failover(|origin, activity| async move {
@@ -423,10 +432,14 @@ impl Publication<'_> {
             if was_refused.load(Ordering::Relaxed) && self.upload_missing(sources).await? > 0 {
                 activity.record_progress();
             }
-            let reply = session
-                .client
-                .invoke(Call::<Commit>::default(), origin, request)
-                .await;
+            let (client, commit) = (&session.client, create_request());
+            let reply = match replication_timeout {
+                Some(timeout) => {
+                    let request = ReplicateAndCommit { commit, timeout };
+                    (client.invoke(Call::<ReplicateAndCommit>::default(), origin, &request)).await
+                }
+                None => (client.invoke(Call::<Commit>::default(), origin, &commit)).await,
+            };
             was_refused.store(
                 matches!(reply, Err(rpc::Error::Status { .. })),
                 Ordering::Relaxed,

@@ -12,6 +12,9 @@ use tokio::time::sleep;
 
 use super::{Replicator, admin::RequestError, peer_api::StoreBlobs, replicator::PROBE_DELAY};
 
+/// Up to this many bytes, learners do not wait for the voters: round trips cost more than the copies.
+const MAX_DIRECT_SIZE: u64 = 256 << 10;
+
 impl Replicator {
     /// Returns once `blobs` are durable: in the site's bucket, or on a majority of the voters of `view`.
     /// The other origins continue in the background. The blobs must already be reserved in the log.
@@ -37,8 +40,14 @@ impl Replicator {
             let request = self.clone().store_on_member(voter, blobs.clone());
             tokio::spawn(request.map(|result| (name, result)))
         }));
-        let (segmented, packed): (Vec<_>, Vec<_>) = blobs.iter().copied().partition(is_segmented);
-        self.start_storing_on(list_members(false), segmented.into());
+        let is_small = blobs
+            .iter()
+            .map(|blob| blob.size)
+            .fold(0, u64::saturating_add)
+            <= MAX_DIRECT_SIZE;
+        let (immediate, packed): (Vec<_>, Vec<_>) =
+            (blobs.iter().copied()).partition(|blob| is_small || is_segmented(blob));
+        self.start_storing_on(list_members(false), immediate.into());
         let (mut holders, mut failures) = (Vec::new(), Vec::new());
         while let Some(reply) = requests.next().await {
             match reply.map_err(RequestError::from_transient)? {

@@ -220,20 +220,24 @@ fn due_paths_are_staged_once_while_a_read_group_is_paused() -> Result<()> {
     .run_checked()?;
     let region = &cluster.origins[4..];
     region.iter().for_each(Node::pause);
-    wait_until("three commits of the removal have failed", || {
-        let logs = cluster.group.read_logs(1000);
-        let is_failure =
-            |line: &&str| line.contains("expiry is postponed") && line.contains("read group");
-        logs.lines().filter(is_failure).count() >= 3
-    })?;
-    // One log entry writes the path, one sets its expiry time, and one removes it.
-    let log = fs::read(cluster.origins[0].data_directory.join("catalog/log"))?;
-    assert_eq!(
-        String::from_utf8_lossy(&log)
-            .matches("path-that-is-due")
-            .count(),
-        3
-    );
+    let count_log_copies_after = |failure_count| {
+        wait_until("commits of the removal have failed", || {
+            let logs = cluster.group.read_logs(1000);
+            let is_failure =
+                |line: &&str| line.contains("expiry is postponed") && line.contains("read group");
+            logs.lines().filter(is_failure).count() >= failure_count
+        })?;
+        let log = fs::read(cluster.origins[0].data_directory.join("catalog/log"))?;
+        anyhow::Ok(
+            String::from_utf8_lossy(&log)
+                .matches("path-that-is-due")
+                .count(),
+        )
+    };
+    // Only the first attempt writes the path to the log.
+    let first_count = count_log_copies_after(1)?;
+    assert!(first_count >= 3, "{first_count}");
+    assert_eq!(count_log_copies_after(4)?, first_count);
     region.iter().for_each(Node::resume);
     wait_until("the path is removed", || {
         (cluster.get(0, "/omitted/path-that-is-due")).is_ok_and(|response| response.status == 404)

@@ -156,13 +156,13 @@ fn dates_that_a_wrong_clock_has_set_still_increase_and_reach_no_other_archive() 
 }
 
 #[test]
-fn burst_keeps_dates_within_a_minute_and_no_validator_matches_other_content() -> Result<()> {
+fn burst_keeps_dates_within_an_hour_and_no_validator_matches_other_content() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
     let source = Source::create(&cluster, &[("file", "0")])?;
     source.publish("--prefix busy")?;
     source.write_file("file", "1")?;
-    // Stands for a burst of 60 publishes.
-    publish_ahead(&cluster, &source, "--prefix busy", "+60")?;
+    // Stands for a burst of 3,600 publishes.
+    publish_ahead(&cluster, &source, "--prefix busy", "+3600")?;
     let mut client = cluster.connect(0, Mode::Sha256)?;
     // The validators of all earlier responses, by path.
     let mut conditions = ["/busy/", "/busy/file"].map(|path| (path, Vec::<(&str, String)>::new()));
@@ -182,7 +182,7 @@ fn burst_keeps_dates_within_a_minute_and_no_validator_matches_other_content() ->
             }
             let response = client.get(path, &[])?;
             let date = parse_date(&response)?;
-            assert!(date.is_none_or(|date| date <= SystemTime::now() + Duration::from_secs(61)));
+            assert!(date.is_none_or(|date| date <= SystemTime::now() + Duration::from_secs(3601)));
             undated_count += usize::from(date.is_none());
             for (field, name) in [
                 ("etag", "If-None-Match"),

@@ -2,6 +2,7 @@
 
 mod delayed_requests;
 mod recovery;
+mod regions;
 
 use std::{fs, process::Command};
 

@@ -19,11 +19,20 @@ pub struct Position {
     /// The last entry that it has applied, has acknowledged for its read group or, as the leader,
     /// has let another node apply.
     pub committed: Option<LogId>,
+    /// The last entry that it has acknowledged for its read group. Release 0.4.0 lacks this field, so it
+    /// travels beside the others.
+    #[serde(skip)]
+    pub acknowledged: Option<LogId>,
 }
 
 impl Position {
     pub fn advance_committed(&mut self, log_id: Option<LogId>) {
         self.committed = self.committed.max(log_id);
+    }
+
+    /// Returns the last entry that its group's barriers wait for. A discarded log resets `committed`.
+    pub fn get_acknowledged(&self) -> Option<LogId> {
+        self.acknowledged.min(self.committed)
     }
 
     /// Returns whether it is a leader that has committed an entry of its own term.
@@ -38,6 +47,7 @@ impl Position {
     pub fn acknowledge_entry(&mut self, member: NodeId, log_id: Option<LogId>) {
         if self.node_id == member {
             self.advance_committed(log_id);
+            self.acknowledged = self.acknowledged.max(log_id);
         }
     }
 }

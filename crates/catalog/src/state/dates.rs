@@ -8,15 +8,12 @@
 //! follows the latest date of the site, and every later change follows the last indirection.
 //!
 //! A path that changes more than once a second would take its date ever further ahead of the clock. So the
-//! latest date is *withheld* while it is past [`MAX_RELEASED_LEAD`]: no response carries or matches it, and
+//! latest date is *withheld* while it is past [`MAX_DATE_LEAD`](super::MAX_DATE_LEAD): no response carries or matches it, and
 //! further changes take it again. The log releases it once the clock allows, for whatever content has it then.
 
 use std::sync::Arc;
 
 use super::{CatalogPath, CatalogState, path::split_path, site::Site};
-
-/// Seconds by which a commit may release dates ahead of the clock.
-pub const MAX_RELEASED_LEAD: u64 = 60;
 
 /// Chooses the dates of one commit.
 #[derive(Clone, Copy)]

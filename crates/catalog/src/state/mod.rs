@@ -43,7 +43,6 @@ pub use command::{
     Change, Command, CommitRequest, Content, Entry, Expiry, FileAttributes, MAX_EXPIRY_DELAY,
     Outcome, PathExpiry, Provenance, PublicationId, Rejection,
 };
-pub use dates::MAX_RELEASED_LEAD;
 use elapsed_time::Counter;
 pub use elapsed_time::{ElapsedTime, Stopwatch, TimeReading};
 pub use footprint::MAX_COMPARED_SIZE;
@@ -83,7 +82,7 @@ pub use tree::{ExpiredPaths, Totals, Tree};
 
 /// Clocks are capped at the year 9000, which keeps every date valid in HTTP.
 const MAX_CLOCK_TIME: u64 = 221_845_392_000;
-/// Seconds by which a date that is served may be ahead of the clock, in any catalog format.
+/// Seconds by which a date that is served may be ahead of the clock.
 /// It bounds the dates that a lost generation can have had.
 pub const MAX_DATE_LEAD: u64 = 3600;
 

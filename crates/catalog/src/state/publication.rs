@@ -7,7 +7,7 @@ use splitkey_store::BlobRef;
 
 use super::{
     CatalogState, Change, CommitRequest, ElapsedTime, Generation, GenerationSummary, LastPublish,
-    MAX_CLOCK_TIME, MAX_RELEASED_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
+    MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
     draft::Draft, footprint::Footprint,
 };
 
@@ -401,7 +401,7 @@ impl CatalogState {
         self.add_history_usage(&provenance.author, draft.history_usage);
         let previous = std::mem::replace(&mut self.site, Arc::new(merged));
         // `time` errs late, and `max_date` early.
-        let earliest_time = time.min(limits.max_date.saturating_sub(MAX_RELEASED_LEAD));
+        let earliest_time = time.min(limits.max_date.saturating_sub(MAX_DATE_LEAD));
         self.record_date_lead(previous.get_latest_date(), earliest_time);
         self.advance_generation(id.nonce);
         let lifts_takedown = draft.lifts_takedown();

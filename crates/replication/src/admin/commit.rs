@@ -11,8 +11,8 @@ use splitkey_admin_api::publishing::Commit;
 use splitkey_catalog::{
     CatalogState, Command,
     state::{
-        CatalogPath, CommitLimits, CommitRequest, FormatVersion, MAX_DATE_LEAD, MAX_RELEASED_LEAD,
-        Rejection, sanitize_description,
+        CatalogPath, CommitLimits, CommitRequest, FormatVersion, MAX_DATE_LEAD, Rejection,
+        sanitize_description,
     },
 };
 use splitkey_link::PeerIdentity;
@@ -44,16 +44,6 @@ impl CommitQueue {
     }
 }
 
-/// Returns the seconds by which a commit may release dates ahead of the Unix time `time`. After a loss of
-/// history every date is ahead, and would otherwise be withheld.
-fn get_max_date_lead(state: &CatalogState, time: u64) -> u64 {
-    let is_ahead = state.get_history_loss_date() > time;
-    match is_ahead || state.get_format_version() < FormatVersion::SEVENTH {
-        true => MAX_DATE_LEAD,
-        false => MAX_RELEASED_LEAD,
-    }
-}
-
 /// Commits after a read barrier.
 pub(crate) async fn commit_publication(
     replicator: &Replicator,
@@ -61,16 +51,18 @@ pub(crate) async fn commit_publication(
     peer: Option<&PeerIdentity>,
 ) -> Reply<Commit> {
     let state = replicator.0.catalog.read_barrier().await?;
-    commit_with_state(replicator, &state, commit, peer).await
+    commit_with_state(replicator, &state, commit, peer, async {}).await
 }
 
 /// Counts the copies afresh: since the upload, a voter may have returned with an older disk.
 /// `state` has all batches of the publication. `peer` is `None` for this origin's own publication.
+/// The commit also waits for `replication`.
 pub(super) async fn commit_with_state(
     replicator: &Replicator,
     state: &CatalogState,
     commit: Commit,
     peer: Option<&PeerIdentity>,
+    replication: impl Future<Output = ()>,
 ) -> Reply<Commit> {
     let (id, catalog) = (commit.id, &replicator.0.catalog);
     let started_at = Instant::now();
@@ -96,13 +88,13 @@ pub(super) async fn commit_with_state(
             .await
     };
     let read_clocks = read_time_bounds(replicator).map(|time| Ok((time, Instant::now())));
-    let ((), (time, clocks_read_at)) = tokio::try_join!(count_copies, read_clocks)?;
+    let ((), (time, clocks_read_at), ()) =
+        tokio::try_join!(count_copies, read_clocks, replication.map(Ok))?;
     let time = time.map_err(RequestError::from_transient)?;
 
     // In catalog format 6, durations count from this time, so it must not be too early.
     let get_commit_time = || time.latest + started_at.elapsed().as_secs();
-    let max_lead = get_max_date_lead(state, time.earliest);
-    let get_max_date = || time.earliest + clocks_read_at.elapsed().as_secs() + max_lead;
+    let get_max_date = || time.earliest + clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD;
     let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
     let granted_prefixes = peer
         .and_then(PeerIdentity::get_prefixes)
@@ -122,8 +114,9 @@ pub(super) async fn commit_with_state(
             ..CommitLimits::default()
         },
     };
-    // Right after a loss of history, even a first change would have its date withheld. Commits share this wait.
-    if max_lead == MAX_DATE_LEAD
+    // A loss of history uses up the whole lead, so even a first change would have its date withheld.
+    // Concurrent commits share this wait.
+    if state.get_history_loss_date() > time.earliest
         && state.get_format_version() >= FormatVersion::SEVENTH
         && state.get_withheld_date().is_none()
     {

@@ -182,6 +182,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
             Ok(prefetch(blobs, timeout.min(MAX_REQUEST_TIMEOUT)).await)
         })
         .add_handler(publications::commit)
+        .add_handler(publications::replicate_and_commit)
         .add_handler(publications::abandon)
         .add_handler(publications::abort)
         .routes

@@ -1,10 +1,13 @@
 //! Requests that take a publication from its beginning to its end.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
-    Command,
+    CatalogState, Command,
     state::{
         CatalogPath, Change, Content, ExtensionCommand, FormatVersion, MAX_PATH_LENGTH, Provenance,
         PublicationId, Quota, Rejection,
@@ -231,34 +234,58 @@ pub(super) async fn read_reserved_blobs(
     Ok(batches.ok_or(Rejection::UnknownPublication)?.concat())
 }
 
-pub(super) async fn replicate(context: Context, request: Replicate) -> Reply<Replicate> {
-    // A state that lacks a batch only leaves those blobs to the commit.
-    let has_blobs = |state: &splitkey_catalog::CatalogState| {
-        (state.get_reserved_blobs(request.id)).is_some_and(|batches| batches.len() == 1)
-    };
-    let state = context.read_state_unless(has_blobs).await?;
-    let blobs = (state.get_reserved_blobs(request.id))
-        .ok_or(Rejection::UnknownPublication)?
-        .concat();
-    let storing = context.replicator.store_on_all(blobs.into());
-    if tokio::time::timeout(request.timeout.min(MAX_REQUEST_TIMEOUT), storing)
-        .await
-        .is_err()
-    {
-        tracing::info!("a publish proceeds while some origins still lack its blobs");
+impl Context {
+    async fn store_on_all(&self, blobs: Vec<BlobRef>, timeout: Duration) {
+        let storing = self.replicator.store_on_all(blobs.into());
+        if (tokio::time::timeout(timeout.min(MAX_REQUEST_TIMEOUT), storing).await).is_err() {
+            tracing::info!("a publish proceeds while some origins still lack its blobs");
+        }
     }
+
+    /// The log checks the commit against all that a stale state can lack.
+    async fn read_staged_state(&self, commit: &Commit) -> Result<Arc<CatalogState>, RequestError> {
+        let is_staged = |state: &CatalogState| {
+            let batches = state.get_reserved_blobs(commit.id);
+            batches.is_some_and(|batches| batches.len() == commit.batch_count)
+                && state.get_format_version() >= FormatVersion::SEVENTH
+        };
+        self.read_state_unless(is_staged).await
+    }
+}
+
+pub(super) async fn replicate(context: Context, request: Replicate) -> Reply<Replicate> {
+    let blobs = read_reserved_blobs(&context, request.id).await?;
+    context.store_on_all(blobs, request.timeout).await;
     Ok(())
 }
 
 pub(super) async fn commit(context: Context, request: Commit) -> Reply<Commit> {
-    // The log checks the commit against all that a stale state can lack.
-    let is_staged = |state: &splitkey_catalog::CatalogState| {
-        let batches = state.get_reserved_blobs(request.id);
-        batches.is_some_and(|batches| batches.len() == request.batch_count)
-            && state.get_format_version() >= FormatVersion::SEVENTH
-    };
-    let state = context.read_state_unless(is_staged).await?;
-    commit_with_state(&context.replicator, &state, request, Some(&context.peer)).await
+    let state = context.read_staged_state(&request).await?;
+    commit_with_state(
+        &context.replicator,
+        &state,
+        request,
+        Some(&context.peer),
+        async {},
+    )
+    .await
+}
+
+pub(super) async fn replicate_and_commit(
+    context: Context,
+    ReplicateAndCommit { commit, timeout }: ReplicateAndCommit,
+) -> Reply<ReplicateAndCommit> {
+    let state = context.read_staged_state(&commit).await?;
+    let blobs = (state.get_reserved_blobs(commit.id).unwrap_or_default()).concat();
+    let replication = context.store_on_all(blobs, timeout);
+    commit_with_state(
+        &context.replicator,
+        &state,
+        commit,
+        Some(&context.peer),
+        replication,
+    )
+    .await
 }
 
 pub(super) async fn abandon(context: Context, Abandon { id }: Abandon) -> Reply<Abandon> {

@@ -56,7 +56,8 @@ fn answer_probes(mut stream: RelayStream, barrier: &Barrier) -> anyhow::Result<(
                 matches!(request, Request::GetPosition),
                 "a barrier's connection carries only GetPosition"
             );
-            let reply = Reply::Ok(barrier.answer_probe());
+            let position = barrier.answer_probe();
+            let reply = Reply::Ok((position, position.acknowledged));
             stream.enqueue(&frame_message(&reply)?)?;
         }
         stream.flush()?;

@@ -35,8 +35,9 @@ pub fn is_fresh(applied: Option<LogId>, membership: &Membership, positions: &[Po
 /// Returns whether `positions` prove that no origin had applied a later change of responses than
 /// `applied` has before the first of them was sampled. `read_groups` is the state at `applied`.
 ///
-/// The next such change follows a `Prepare` that one member of each of these groups has reported as
-/// committed. That `Prepare` is either open at `applied` or after it.
+/// The next such change follows a `Prepare` that one member of each of these groups has
+/// acknowledged. That `Prepare` is either open at `applied` or after it. The proof leaves out the commits of
+/// [open changes](crate::state::OpenChanges), which each request must check.
 pub fn is_regionally_fresh(
     applied: Option<LogId>,
     read_groups: &ReadGroups,
@@ -44,7 +45,7 @@ pub fn is_regionally_fresh(
 ) -> bool {
     let is_current = |node_id| {
         (positions.iter())
-            .any(|position| position.node_id == node_id && position.committed <= applied)
+            .any(|position| position.node_id == node_id && position.get_acknowledged() <= applied)
     };
     read_groups.get_open_prepare().is_none()
         && (read_groups.get_layout().groups.values())

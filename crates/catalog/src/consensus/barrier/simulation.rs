@@ -87,6 +87,7 @@ fn create_position(origin: usize, last_indexes: &[usize]) -> Position {
         vote: None,
         last_log_id: log_id,
         committed: log_id,
+        acknowledged: log_id,
     }
 }
 

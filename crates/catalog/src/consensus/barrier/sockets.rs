@@ -37,6 +37,8 @@ pub struct Connection {
     input: BytesMut,
     codec: MessageCodec,
     unanswered_sequences: VecDeque<u64>,
+    /// Whether replies have [`Position::acknowledged`].
+    has_responder: bool,
     /// Dropping it makes the peer's task connect again.
     _close_signal: oneshot::Sender<()>,
 }
@@ -63,6 +65,23 @@ impl Connection {
         Ok(())
     }
 
+    fn take_reply(&mut self) -> anyhow::Result<Option<Reply<Position>>> {
+        let reply: Option<Reply<(Position, _)>> = match self.has_responder {
+            true => self.codec.take_message(&mut self.input)?,
+            // Release 0.4.0 counts what it has acknowledged as committed.
+            false => (self
+                .codec
+                .take_message::<Reply<Position>>(&mut self.input)?)
+            .map(|reply| reply.map(|position| (position, position.committed))),
+        };
+        Ok(reply.map(|reply| {
+            reply.map(|(position, acknowledged)| Position {
+                acknowledged,
+                ..position
+            })
+        }))
+    }
+
     fn read_replies(
         &mut self,
         event: &Event,
@@ -72,7 +91,7 @@ impl Connection {
         while is_readable {
             is_readable =
                 self.stream.receive(&mut [0; 1024], &mut self.input)? || event.is_read_closed();
-            while let Some(reply) = self.codec.take_message::<Reply<_>>(&mut self.input)? {
+            while let Some(reply) = self.take_reply()? {
                 let sequence = self.unanswered_sequences.pop_front();
                 handle_reply(sequence.context("a reply has no probe")?, reply?);
             }
@@ -96,13 +115,17 @@ async fn maintain_connection(
             connection.send_message(&Request::ServeBarrier).await?;
             Ok(connection.receive_reply::<()>().await.is_ok())
         };
-        if !run_with_timeout(transport.request_timeout, request_responder).await? {
+        let has_responder = run_with_timeout(transport.request_timeout, request_responder).await?;
+        if !has_responder {
             // Release 0.4.0 has closed it. That answers probes on any connection.
             connection = transport.connect(&endpoint).await?;
         }
-        anyhow::Ok(RelayStream::from_client(connection.into_inner())?)
+        anyhow::Ok((
+            RelayStream::from_client(connection.into_inner())?,
+            has_responder,
+        ))
     };
-    while let Ok(stream) = connect.retry(backoff).await {
+    while let Ok((stream, has_responder)) = connect.retry(backoff).await {
         let (close_signal, closed) = oneshot::channel();
         let _ = connections.send(Connection {
             stream,
@@ -110,6 +133,7 @@ async fn maintain_connection(
             input: BytesMut::new(),
             codec: MessageCodec::default(),
             unanswered_sequences: VecDeque::new(),
+            has_responder,
             _close_signal: close_signal,
         });
         let _ = tokio::join!(closed, sleep(RECONNECT_INTERVAL));

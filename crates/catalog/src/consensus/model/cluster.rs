@@ -158,6 +158,7 @@ impl Origin {
             _ => 0,
         };
         Position {
+            acknowledged: None,
             node_id: convert_id(self.id),
             vote: Some(convert_vote(self.disk.vote)),
             last_log_id: get_last_log_id(&self.disk.log),

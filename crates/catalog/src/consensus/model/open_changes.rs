@@ -93,6 +93,7 @@ fn create_position(origin: usize, committed: usize) -> Position {
     Position {
         node_id: origin as u64,
         committed: Some(LogId::new(leader_id, committed as u64)),
+        acknowledged: Some(LogId::new(leader_id, committed as u64)),
         ..Position::default()
     }
 }

@@ -137,6 +137,7 @@ impl Sample {
         Position {
             node_id: self.node_id,
             committed: create_log_id(self.committed),
+            acknowledged: create_log_id(self.committed),
             ..Position::default()
         }
     }

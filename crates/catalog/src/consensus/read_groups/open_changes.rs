@@ -1,7 +1,7 @@
 //! The leader's side of a commit that names its paths: `Prepare`, the groups' acknowledgement, and `Commit`.
 //! Any number run at once. Raft joins their log writes, and they share rounds of acknowledgements.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -16,6 +16,10 @@ use crate::{
     },
     state::{Command, OpenChangeCommand, SubtreeSet},
 };
+
+/// An acknowledgement stops a group's barriers until its members have applied the entry. Raft's notice of the
+/// commit travels the same way, so this is the time that they get for that (journal/publish-rate.md).
+const APPLY_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct ChangeTracker {
@@ -82,7 +86,10 @@ impl Node {
         let _ownership = Ownership { tracker, number };
         let round = self.join_round(number).ok_or(PrepareError::NotLeader)?;
         let silent = (round.silent_regions)
-            .get_or_init(|| self.list_silent_groups(&round.applied, |_| true))
+            .get_or_init(async || {
+                tokio::time::sleep(APPLY_TIME).await;
+                self.list_silent_groups(&round.applied, |_| true).await
+            })
             .await;
         if !silent.is_empty() {
             self.silent_regions.lock().extend(silent.clone());
