@@ -182,7 +182,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         }
         self.literal_buffer = Some(output);
         let link = &self.links[link_index];
-        if link.is_comparable() {
+        // An idle fleet must not answer one pause of an origin with trials.
+        if link.is_comparable()
+            && (link.has_connections || link.candidate.evidence.verdict.is_some())
+        {
             (self.outlier_detector).examine_link(&link.candidate.evidence, now);
         }
         Ok(())

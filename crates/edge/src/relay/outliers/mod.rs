@@ -200,8 +200,9 @@ impl OutlierDetector {
 
     fn end_trial(&mut self, links: &[&mut LinkEvidence], now: Instant) {
         let has_outlier = links.iter().any(|link| link.verdict.is_some());
-        // Disks that are all slow would otherwise keep the worker in trials.
-        let is_unresolved = links.iter().any(|link| link.needs_trial());
+        // Stalls on most links, or disks that are all slow, would otherwise keep the worker in trials.
+        let is_unresolved = links.iter().any(|link| link.needs_trial())
+            || compute_median(links.iter().map(|link| link.stall_count)) > Some(0);
         self.trial = None;
         self.deadline = has_outlier.then(|| now + self.retrial_delay);
         self.resume_time = now + self.retrial_delay * u32::from(is_unresolved);

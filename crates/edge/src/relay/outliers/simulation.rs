@@ -135,7 +135,9 @@ fn lossy_origin_is_an_outlier_until_it_recovers() {
 fn delays_that_all_links_share_make_no_outlier() {
     for seed in 0..3 {
         let pause_edge = |_, time, _: &mut _| compute_stop_delay(time, 90, 100);
-        assert!(!Worker::new(seed).run_until(600.0, pause_edge, Worker::has_outlier));
+        let mut worker = Worker::new(seed);
+        assert!(!worker.run_until(600.0, pause_edge, Worker::has_outlier));
+        assert!(worker.ping_count < 600 * 15, "{} pings", worker.ping_count);
         let lose_packets = |_, _, random: &mut _| draw_loss_delay(0.002, random);
         assert!(!Worker::new(seed).run_until(1800.0, lose_packets, Worker::has_outlier));
         let pause_in_turn =
