@@ -64,6 +64,18 @@ fn regional_barriers_give_no_stale_answer_while_regions_fail() -> Result<()> {
 }
 
 #[test]
+fn slow_first_origin_keeps_the_guarantees() -> Result<()> {
+    let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/slow-origin-faults");
+    let report = Command::new(find_binary("splitkey-faults")?)
+        .args("run --seed 1 --faults 5 --concentrate-load --edges 2 --clients 24".split(' '))
+        .arg("--kinds=starve-origin,lose-origin-packets,slow-origin-reads,hang-origin-reads,kill-origin")
+        .args(["--output-directory", output_directory])
+        .run_checked()?;
+    assert!(report.contains(" 5  faults\n"), "{report}");
+    Ok(())
+}
+
+#[test]
 fn random_trees_are_served_as_the_file_system_resolves_them() -> Result<()> {
     let report = Command::new(find_binary("splitkey-faults")?)
         .args("trees --seed 1 --steps 100".split(' '))

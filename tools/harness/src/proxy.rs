@@ -20,6 +20,8 @@ use crate::wait_until;
 const CHUNK_SIZE: usize = 64 << 10;
 /// Chunks in flight per direction while a delay is set. Without one, nothing is queued.
 const QUEUE_LENGTH: usize = 1024;
+/// Linux's least.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Direction {
@@ -30,6 +32,7 @@ pub enum Direction {
 #[derive(Default)]
 struct ProxyState {
     delay: Mutex<Duration>,
+    loss_ratio: Mutex<f64>,
     blocked: [watch::Sender<bool>; 2],
     forwarded_bytes: [AtomicU64; 2],
     is_corrupting: AtomicBool,
@@ -92,6 +95,11 @@ impl Proxy {
     /// Delays each direction by `delay`, so the round trip is twice that.
     pub fn set_delay(&self, delay: Duration) {
         *self.shared.delay.lock() = delay;
+    }
+
+    /// Delays this fraction of the chunks, and those behind them, as a lost packet would.
+    pub fn set_loss_ratio(&self, ratio: f64) {
+        *self.shared.loss_ratio.lock() = ratio;
     }
 
     /// Models a partition: nothing moves in `direction`, and nothing is lost when it heals.
@@ -276,7 +284,9 @@ async fn forward_bytes(
             if length > 4096 && shared.is_corrupting.load(SeqCst) {
                 chunk[length / 2] ^= 1;
             }
-            let delivery_time = Instant::now() + *shared.delay.lock();
+            let is_lost = rand::random_bool(*shared.loss_ratio.lock());
+            let delivery_time =
+                Instant::now() + *shared.delay.lock() + RETRANSMISSION_TIMEOUT * is_lost.into();
             if sender.send((delivery_time, chunk)).await.is_err() || length == 0 {
                 return Ok(());
             }

@@ -83,6 +83,14 @@ pub enum FaultKind {
     FailPageReads,
     /// While the origin runs
     CorruptPages,
+    /// It runs for a tenth of each 100 to 300 ms
+    StarveOrigin,
+    /// 15% of the transfers to and from it wait for a retransmission timeout
+    LoseOriginPackets,
+    /// Each read of a blob takes 100 to 400 ms
+    SlowOriginReads,
+    /// No read of a blob returns until the fault ends
+    HangOriginReads,
 }
 
 use FaultKind::*;
@@ -108,6 +116,14 @@ impl FaultKind {
 
     pub fn needs_small_catalog_cache(self) -> bool {
         matches!(self, SlowPageReads | FailPageReads | CorruptPages)
+    }
+
+    /// Such a fault makes the first origin slow, which then has all clients.
+    pub fn needs_concentration(self) -> bool {
+        matches!(
+            self,
+            StarveOrigin | LoseOriginPackets | SlowOriginReads | HangOriginReads
+        )
     }
 
     pub fn loses_origin_data(self) -> bool {
@@ -168,12 +184,22 @@ impl FaultKind {
             )
     }
 
+    fn pauses_origin(self) -> bool {
+        matches!(
+            self,
+            PauseOrigin | SuspendOrigin | SuspendRegion | StarveOrigin
+        )
+    }
+
     pub fn can_overlap(self, other: Self) -> bool {
         !(self.needs_quorum()
             || self.is_procedure()
             || other.is_procedure()
             || self.loses_origin_data() && other.loses_origin_data()
             || self.needs_bucket() && other.needs_bucket()
+            || (self == StarveOrigin || other == StarveOrigin)
+                && self.pauses_origin()
+                && other.pauses_origin()
             || self.is_partition() && other.is_partition())
     }
 }

@@ -8,6 +8,7 @@ mod full_restart;
 mod kind;
 mod procedures;
 mod restart_in_place;
+mod starvation;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 use splitkey_checker::history::Event;
 use splitkey_harness::{Metrics, wait_until};
+use starvation::Starvation;
 
 use crate::machines::{
     DiskFault, MAX_VOTER_COUNT, Machines, REGION_SIZE, clear_directory, corrupt_files,
@@ -50,6 +52,9 @@ pub struct InjectorOptions {
     /// Makes the origins write and read the catalog's pages all the time, and adds the faults of those
     #[arg(long, conflicts_with = "previous_binary")]
     pub small_catalog_cache: bool,
+    /// Leave `concentrate_load` on, and add the faults of a slow origin. Without it, edges rotate, so that every origin has clients
+    #[arg(long)]
+    pub concentrate_load: bool,
     /// Start the nodes with this build of release 0.4.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
@@ -82,6 +87,7 @@ pub struct Injector<'a, 'w> {
     removed_indexes: Vec<usize>,
     /// Since when each suspended origin has been stopped.
     suspension_times: HashMap<usize, Instant>,
+    starvations: HashMap<usize, Starvation>,
 }
 
 impl<'a, 'w> Injector<'a, 'w> {
@@ -100,6 +106,7 @@ impl<'a, 'w> Injector<'a, 'w> {
             random: StdRng::seed_from_u64(seed),
             stopped_indexes: (machines.origin_count..machines.cluster.origins.len()).collect(),
             suspension_times: HashMap::new(),
+            starvations: HashMap::new(),
             has_corrupted_blobs: false,
             has_step_faults: false,
             revoked_index: None,
@@ -120,9 +127,10 @@ impl<'a, 'w> Injector<'a, 'w> {
         .to_vec();
         kinds.retain(|kind| options.bucket || !kind.needs_bucket());
         kinds.retain(|kind| options.small_catalog_cache || !kind.needs_small_catalog_cache());
+        kinds.retain(|kind| options.concentrate_load || !kind.needs_concentration());
         anyhow::ensure!(
             !kinds.is_empty(),
-            "these --kinds need --bucket or --small-catalog-cache"
+            "these --kinds need --bucket, --concentrate-load or --small-catalog-cache"
         );
         let shuffles = std::iter::repeat_with(|| {
             kinds.shuffle(&mut self.random);
@@ -277,6 +285,7 @@ impl<'a, 'w> Injector<'a, 'w> {
             ),
             // Without origin-0, the others would raise the catalog's format, and it could not return.
             RemoveOrigin if self.machines.is_mixed() => (1..origin_count, 1),
+            _ if kind.needs_concentration() => (0..1, 1),
             RevokeEdge => (revocable_index..node_count, 1),
             EmptyEdgeDisks => (
                 first_edge_index..revocable_index,
@@ -366,6 +375,20 @@ impl<'a, 'w> Injector<'a, 'w> {
                 }
                 FailPageReads => machines.set_disk_fault(node, DiskFault::PageReadErrno, EIO)?,
                 CorruptPages => corrupt_pages(node, random),
+                StarveOrigin => {
+                    let period = Duration::from_millis(random.random_range(100..300));
+                    (self.starvations).insert(index, Starvation::start(node, period));
+                }
+                LoseOriginPackets => {
+                    (machines.list_proxies(index)).for_each(|proxy| proxy.set_loss_ratio(0.15))
+                }
+                SlowOriginReads => {
+                    let delay_ms = random.random_range(100..400);
+                    machines.set_disk_fault(node, DiskFault::BlobReadDelayMs, delay_ms)?
+                }
+                HangOriginReads => {
+                    machines.set_disk_fault(node, DiskFault::BlobReadDelayMs, i32::MAX)?
+                }
                 OldOriginDisk | OldEdgeDisk => {
                     free_disk(node).and_then(|()| machines.restore_disk(node))?
                 }
@@ -439,6 +462,15 @@ impl<'a, 'w> Injector<'a, 'w> {
             FailOriginSync => machines.set_disk_fault(node, DiskFault::SyncErrno, 0)?,
             SlowPageReads => machines.set_disk_fault(node, DiskFault::PageReadDelayMs, 0)?,
             FailPageReads => machines.set_disk_fault(node, DiskFault::PageReadErrno, 0)?,
+            StarveOrigin => {
+                (self.starvations.remove(&index).into_iter()).for_each(Starvation::end_starvation)
+            }
+            LoseOriginPackets => {
+                (machines.list_proxies(index)).for_each(|proxy| proxy.set_loss_ratio(0.0))
+            }
+            SlowOriginReads | HangOriginReads => {
+                machines.set_disk_fault(node, DiskFault::BlobReadDelayMs, 0)?
+            }
             _ if kind.is_partition() => machines.set_partition(|_, _| false),
             _ if kind.stops_nodes() && self.stopped_indexes.contains(&index) => {
                 self.stopped_indexes

@@ -21,6 +21,7 @@ pub enum DiskFault {
     UnlinkDelayMs,
     PageReadDelayMs,
     PageReadErrno,
+    BlobReadDelayMs,
 }
 
 impl Machines {

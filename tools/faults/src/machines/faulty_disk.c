@@ -1,6 +1,7 @@
 // Preloaded into a node, this delays or fails its calls to the disk. DISK_FAULTS_FILE holds a native
 // int32_t for each variant of `DiskFault` in disk.rs. Direct system calls, such as syncfs, pass.
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -14,7 +15,7 @@
 #define POLL_INTERVAL_MS 5
 
 static const volatile struct {
-    int32_t sync_delay_ms, sync_errno, unlink_delay_ms, page_read_delay_ms, page_read_errno;
+    int32_t sync_delay_ms, sync_errno, unlink_delay_ms, page_read_delay_ms, page_read_errno, blob_read_delay_ms;
 } *faults;
 
 __attribute__((constructor)) static void map_faults(void) {
@@ -47,19 +48,26 @@ int unlink(const char *path) {
     return unlinkat(AT_FDCWD, path, 0);
 }
 
-static int is_page_store(int descriptor) {
+static int has_in_path(int descriptor, const char *part) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/pages.sqlite");
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
 }
 
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
     static ssize_t (*next)(int, void *, size_t, off64_t);
     if (!next) next = dlsym(RTLD_NEXT, "pread64");
-    if (faults && (faults->page_read_delay_ms || faults->page_read_errno) && is_page_store(descriptor)) {
+    if (faults && (faults->page_read_delay_ms || faults->page_read_errno) && has_in_path(descriptor, "/pages.sqlite")) {
         delay_call(&faults->page_read_delay_ms);
         int error = faults->page_read_errno;
         if (error) return errno = error, -1;
     }
+    if (faults && faults->blob_read_delay_ms && has_in_path(descriptor, "/blobs/")) delay_call(&faults->blob_read_delay_ms);
     return next(descriptor, buffer, length, offset);
+}
+
+// An origin's probe of its disk starts with this call, and then reads with a direct system call.
+DIR *opendir(const char *path) {
+    if (faults && strstr(path, "/blobs/")) delay_call(&faults->blob_read_delay_ms);
+    return ((DIR *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
 }

@@ -117,8 +117,7 @@ impl Machines {
             ..ClusterOptions::new(origin_count + spare_count, edge_count)
                 .with_regions(edge_count.min(2))
         }
-        // Every origin then has clients, whose histories the checker compares.
-        .with_origin_setting("concentrate_load=false")
+        .with_origin_setting(&format!("concentrate_load={}", shape.concentrate_load))
         .with_origin_setting(&format!(
             "admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}"
         ));
@@ -163,7 +162,7 @@ impl Machines {
                 machines.get_file_path(node, "stopped-clock"),
                 0_i64.to_ne_bytes(),
             )?;
-            fs::write(machines.get_file_path(node, "disk-faults"), [0; 20])?;
+            fs::write(machines.get_file_path(node, "disk-faults"), [0; 24])?;
         }
         for (index, node) in machines.cluster.origins.iter().enumerate() {
             let origins = node.read_config()?["origins"].clone();
