@@ -69,7 +69,15 @@ Restoring the constant would reopen W16, an index behind a package of 1.9 MiB. K
 So responses of up to 512 KiB start within the first 2 MiB after the client has drained everything. A longer response ends that window, and credits do not move it, so a slow client gets it once.
 An index behind 2 MiB of small files can again be chosen before a stalled client has read them, which P3 allows.
 
-At `--scale 0.5` and heavy load, one run before and one after gave a p99 of 49 and 31 ms; other changes lay between those builds.
+The table overstates the gain. Two repetitions on an overloaded machine showed none beyond their noise. The least disturbed series had one origin with one worker; medians of three, whose p99 ranges overlap:
+
+| | Light load: µs per request; p99, ms | 3,000 requests a second |
+|---|---|---|
+| Least window of 512 KiB | 154; 24.8 | 101; 51 |
+| Least window of 2 MiB | 151; 21.5 | 97.6; 37 |
+| **512 KiB and the initial window** | 144; 22.0 | 98.8; 45 |
+
+So the window is not confirmed as the cause of 0.4.0's doubled p99. That needs an idle machine.
 
 ## Congestion control
 

@@ -58,6 +58,18 @@ that back off to one in 5 s for each origin. Updates are batched for 50 ms for e
 On `images` at light load, with 3 origins, the control threads fell from 226 to 131 µs per request, and the origins from 734 to 592 (one run, together with the bound on waste).
 What the control threads have left is mostly publishes and heartbeats. The cost: with 21 or more origins, a download that is under 1 s old may have no other holder yet.
 
+## Where that leaves an origin
+
+`benchmark-deployed` at about commit f338a3a7 with these changes, one round on the busy Intel guest. Origins to nginx:
+
+| | Cold | Light | Heavy |
+|---|---|---|---|
+| `packages` | 0.72 | 1.19 | 1.44 |
+| `images` | 0.61 | 1.18 | 1.37 |
+| `long-tail` | 0.36 | 0.84 | 1.05 |
+
+In profiles of heavy load, HMAC kernels had 46% of the samples on `packages`, about half on `images` and 22% on `long-tail`. The rest follows requests, connections and time.
+
 ## Cold origins
 
 Of a cold origin's samples on `packages`, 42% were the first write to new memory. Loading was 5%, HMAC 16%, and serving fills about 10%: per GB of fill, 0.35 s to read it, 0.19 to verify it, 0.2 to copy and encrypt it, and 0.33 to send it.
