@@ -27,6 +27,9 @@ Edges' reports reach only the status, which needs two edges and a twentieth of t
 ## Failures
 
 - Under 15% loss the origin returned after 7 s, and p99 with it to 640 ms. Its link had been silent for 1.2 s and was replaced, and the new link had no verdict. A link now inherits it, and only a trial with enough samples clears it.
+- Three lost retransmissions in a row are a silence of 1.4 s, after which the edge closed the link's connections. With a verdict it now waits for 10 s. Before one, it cannot tell that from a partition,
+  whose connections must close within 2 s, so heavy loss can still fail requests in its first seconds.
+- On a starved machine, the trials' own pings stalled and started further trials, which tripled an idle fleet's traffic. Only a link with connections now starts one, and trials back off while most links stall.
 - A relay worker can block on a slow disk, probably in the read-ahead that `preadv2(RWF_NOWAIT)` submits. With 200 ms per read and thousands of cold requests a second it fell silent for over 1.2 s, and edges closed its connections as for a paused origin.
 
 ## Result

@@ -3,6 +3,7 @@
 Trigger: the first of three origins, which has all clients, is starved, loses packets, or has a slow or hanging disk.
 Expected: its kept-alive connections and its download move, no request fails, `status` names it, and it gets
 clients again once it has recovered. Got: it kept them all, and `status` had no problem.
+Only a link that falls silent before its edge has a verdict may close connections, as for any silent origin.
 --control expects the opposite without a fault.
 """
 
@@ -30,11 +31,14 @@ def test_slow_origin_keeps_its_clients():
     def count_connections():
         return cluster.sum_metrics(origin, "origin_open_connections")
 
+    def count_verdicts(edge):
+        return cluster.sum_metrics(edge, f"slow_origin_verdicts.*{origin['name']}")
+
     def list_slow_origins():
         return list_slow_members(cluster, "slow_origin")
 
     with Cluster(origin_count=3, edge_count=2, origin_settings=SETTINGS, edge_settings=["relay.workers=1"]) as cluster:
-        origin = cluster.origins[0]
+        origin, early_close_count = cluster.origins[0], 0
         if fault_name.endswith("disk"):
             install_slow_disk(cluster, origin)
         cluster.publish_files({**files, "/image": image})
@@ -46,9 +50,14 @@ def test_slow_origin_keeps_its_clients():
             assert count_connections() > 0 and list_slow_origins() == []
         else:
             with FAULTS[fault_name](cluster, origin):
+                assert wait_until(lambda: all(count_verdicts(edge) for edge in cluster.edges), 60), "no verdict"
+                # Three lost retransmissions in a row cannot be told from a partition until then.
+                if fault_name == "packet-loss":
+                    early_close_count = sum(cluster.sum_metrics(edge, "failover_closes") for edge in cluster.edges)
                 assert wait_until(lambda: count_connections() == 0, 60), "the slow origin keeps connections"
                 assert wait_until(lambda: list_slow_origins() == [origin["name"]], 60)
         assert download.finish_download() == "ok"
         assert wait_until(lambda: count_connections() > 0 and not list_slow_origins(), 60), "clients do not return"
         outcomes, _ = load.stop_load()
-    assert list(outcomes) == ["ok"], f"outcomes: {outcomes}"
+    assert outcomes.pop("ok") and all(name.endswith("Error") for name in outcomes), f"outcomes: {outcomes}"
+    assert sum(outcomes.values()) <= early_close_count, f"outcomes: {outcomes}"

@@ -138,7 +138,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             };
             let link = &mut self.links[route.link_index];
             link.has_connections = true;
-            let is_closing = link.liveness >= closing_liveness;
+            // A link that is known to lose packets probably waits for a retransmission.
+            let is_closing = match link.candidate.evidence.verdict {
+                Some(_) => link.liveness >= Liveness::Unavailable,
+                None => link.liveness >= closing_liveness,
+            };
             if let Phase::Opening { .. } = connection.phase {
                 if link.get_health() <= LinkHealth::Unresponsive
                     && !self.open_route(index, LinkHealth::NotAccepting, None, now)
