@@ -15,6 +15,7 @@ seen once) and T (faults of the tests).
 - [Thread-per-core against work stealing at the origin](origin-threading.md)
 - [Small requests and mixed traffic at the origin](small-requests.md)
 - [An origin below saturation](light-load.md)
+- [The cost of a handshake and a request at the origin](request-path.md)
 - [The origin's fixed costs](fixed-costs.md)
 - [Pipelines that do not drain](pipelines.md)
 - [Tag scheduler](tag-scheduler.md)

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Result;
 use splitkey_harness::{Cluster, ClusterOptions, Content, RunCommand, find_binary, wait_until};
@@ -146,6 +147,37 @@ fn a_pipelined_session_continues_without_an_error_after_connection_close() -> Re
     assert_eq!(report.complete_responses, 16 * 11);
     let handshake_count = (cluster.read_metrics()?).sum("splitkey_origin_handshakes_total");
     assert!(handshake_count > 16.0, "no connection was closed early");
+    Ok(())
+}
+
+#[test]
+fn sessions_abort_as_planned_and_report_another_version_as_wrong() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let site = Site::new(Traffic::Images, 0.002, 1);
+    let tree = cluster.create_directory()?;
+    site.write_pool(&tree)?;
+    site.write_update(&tree, 1)?;
+    cluster.publish_directory(&tree)?;
+    let load = SessionLoad {
+        target: &cluster.get_target(),
+        plan: &Plan::draw_for_duration(&site, 1, 3000.0, Duration::from_secs(1)),
+        arrivals: Arrivals::OpenLoop,
+        pool_version: site.pool_version,
+        threads: NonZeroU64::MIN,
+        confirmed_version: &1.into(),
+    };
+    let report = load.run_to_end()?;
+    assert_eq!((report.wrong_responses, report.failed_sessions), (0, 0));
+    assert!(report.aborted_responses > 0, "{report:?}");
+
+    let load = SessionLoad {
+        plan: &Plan::cover_site(&site),
+        pool_version: site.pool_version ^ 1,
+        ..load
+    };
+    let report = load.run_to_end()?;
+    assert_eq!(report.failed_sessions, site.images.len() as u64);
+    assert!(report.wrong_responses > 0, "{report:?}");
     Ok(())
 }
 
