@@ -28,6 +28,8 @@ const UTILIZATION_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A single thread counts with this part of its utilization, so that an origin uses its other threads
 /// before edges use other origins.
 const THREAD_WEIGHT: f64 = 2.0 / 3.0;
+/// Above the utilization at which a worker passes shards to another.
+const SATURATED_THREAD_UTILIZATION: f64 = 0.9;
 /// A disk with this delay counts as fully used, so load spreads from a busy disk before edges call it slow.
 const SATURATED_DISK_DELAY: Duration = Duration::from_millis(100);
 
@@ -141,6 +143,15 @@ fn read_totals() -> [f64; 4] {
     ]
 }
 
+/// A busy thread passes work to sleeping ones before edges need to, so it counts only with the
+/// `active_fraction` of the threads. One that stays saturated has work that cannot be divided.
+fn scale_thread_utilization(utilization: f64, active_fraction: f64) -> f64 {
+    match utilization >= SATURATED_THREAD_UTILIZATION {
+        true => utilization,
+        false => utilization * active_fraction,
+    }
+}
+
 /// Must stay on one worker's thread.
 pub(super) struct LoadSampler {
     config: LoadConfig,
@@ -181,8 +192,8 @@ impl LoadSampler {
             let amount = self.totals[index] - previous_totals[index];
             amount / (self.config.rates[index] * elapsed.as_secs_f64())
         });
-        // A busy thread passes work to sleeping ones before edges need to.
-        let thread = thread * active_worker_count as f64 / self.config.core_count;
+        let thread =
+            scale_thread_utilization(thread, active_worker_count as f64 / self.config.core_count);
         let limit_utilization = connection_utilization.max(uplink).max(handshakes);
         let share = self.controller.update_share(limit_utilization.max(thread));
         let disk_delay = OriginLoad::round_disk_delay(self.config.disk_delay.get_delay(now));
@@ -223,6 +234,12 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn saturated_thread_spills_although_other_threads_sleep() {
+        assert!(scale_thread_utilization(0.8, 1.0 / 32.0) < 0.1);
+        assert!(scale_thread_utilization(0.95, 1.0 / 32.0) > SPILL_TARGET);
+    }
 
     /// Edges apply a share one sample late, and a connection's work is spread over later samples.
     #[test]
