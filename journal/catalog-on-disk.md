@@ -67,7 +67,21 @@ nothing has to be pinned. One bit of a hash says whether the page has children, 
 | A lock and a reference count for each page | 0.84-0.86 µs | 2.8-3.1 µs |
 | Taken once in a worker's turn of 100 requests | 0.98-0.99 µs | 1.25-1.56 µs |
 
+Alternating with release 0.4.0 (`experiments/catalog-store/popular_paths.rs`, wall time), on a busier machine and with 4 million paths: 0.92-1.20 against 1.04-1.36 µs on one
+thread, and 1.26-1.37 against 1.59-1.77 µs on four. The difference is 1 to 4% of a saturated worker's 12 µs for a request. It was not measured end to end.
+
 `arc-swap` was rejected on paper, because dropping one scans every thread's slots. A thread's cache that outlives a turn could be the last holder of a whole replaced catalog, and free it on a relay thread.
+
+## Results
+
+[The manual](../docs/catalog-storage.md#measurements) has the figures for 20 and 50 million paths. 100 million were not run. Memory no longer follows the paths. Two targets are at risk there:
+
+- A start applies up to 1 MiB of log with serial cold reads, which took 3.7 of 4.8 s at 50 million. Parallel reads or a shorter log would cut that.
+- A cold lookup takes 1.6 disk reads on average, but 4 at the 99th percentile, and more just after a start. Each page costs a read of the index and one of the table
+  until the kernel has cached the index. A row number in each pointer would halve that, and make pages differ between origins.
+
+With `--small-catalog-cache`, 30 and 46 faults on three origins repaired 8 pages, and gave no stale or wrong response. No client met an unreadable page in those runs, since the
+workload's paths stay cached; `tests/regressions/storage/test_catalog_on_disk.py` covers that.
 
 ## What we got wrong
 
@@ -75,6 +89,7 @@ nothing has to be pinned. One bit of a hash says whether the page has children, 
 - A large publish left its batches in the snapshot after its commit, since the commit's entry is short. The next start staged them again.
 - Checking a few root pages at a start misses a database that has lost its log. A commit counter does not.
 - Repair alone is too slow for a malformed database: a scan stops at the first bad page, so it found one a second. Such a store is now replaced.
+- A sole origin would have logged a command whose page it could not read, and never served again. It now applies each command to a copy first.
 - The test that a removed path takes under 50 bytes of memory failed with 67, as states that are held no longer share arrays. It was replaced by tests of the cache's bound. Catalogs in format 6 pay that until their upgrade ends.
 
 ## Not done
