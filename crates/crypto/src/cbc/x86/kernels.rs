@@ -152,12 +152,13 @@ pub unsafe fn encrypt_vaes_256<const PAIR_COUNT: usize>(
     }
 }
 
-/// Encrypts `length` bytes in each of the first `4 * GROUP_COUNT` lanes.
+/// Encrypts `length` bytes in each of the first `4 * GROUP_COUNT` lanes. `SPREADS_PREFETCHES` is
+/// faster on Intel CPUs and slower on AMD's (journal/edge-concentration.md).
 ///
 /// # Safety
 /// Every pointer must be valid for `length` bytes, a multiple of 16.
 #[target_feature(enable = "avx512f,vaes")]
-pub unsafe fn encrypt_vaes<const GROUP_COUNT: usize>(
+pub unsafe fn encrypt_vaes<const GROUP_COUNT: usize, const SPREADS_PREFETCHES: bool>(
     state: &mut LaneState,
     inputs: &[*const u8; LANE_COUNT],
     outputs: &[*mut u8; LANE_COUNT],
@@ -174,6 +175,9 @@ pub unsafe fn encrypt_vaes<const GROUP_COUNT: usize>(
             for (group, lines) in lines.iter_mut().enumerate() {
                 for (index, line) in lines.iter_mut().enumerate() {
                     let input = inputs[4 * group + index].wrapping_add($offset);
+                    if !SPREADS_PREFETCHES {
+                        _mm_prefetch::<_MM_HINT_T0>(input.wrapping_add(192).cast());
+                    }
                     // SAFETY: the mask selects only bytes below `length`.
                     *line = unsafe { _mm512_maskz_loadu_epi64(mask, input.cast()) };
                 }
@@ -181,9 +185,11 @@ pub unsafe fn encrypt_vaes<const GROUP_COUNT: usize>(
             }
             seq_macro::seq!(INDEX in 0..4 {
                 // Prefetches that wait for a fill buffer overlap the rounds if they are spread out.
-                for lane in (4 * INDEX..4 * GROUP_COUNT).take(4) {
-                    _mm_prefetch::<_MM_HINT_T1>(inputs[lane].wrapping_add($offset + 512).cast());
-                    _mm_prefetch::<_MM_HINT_T0>(outputs[lane].wrapping_add($offset + 192).cast());
+                if SPREADS_PREFETCHES && INDEX < GROUP_COUNT {
+                    for lane in 4 * INDEX..4 * (INDEX + 1) {
+                        _mm_prefetch::<_MM_HINT_T1>(inputs[lane].wrapping_add($offset + 512).cast());
+                        _mm_prefetch::<_MM_HINT_T0>(outputs[lane].wrapping_add($offset + 192).cast());
+                    }
                 }
                 if INDEX < $block_count {
                     encrypt_block::<GROUP_COUNT, INDEX>(black_box(keys), &mut chains, &mut lines);

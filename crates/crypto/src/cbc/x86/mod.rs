@@ -5,7 +5,7 @@
 
 mod kernels;
 
-use std::mem::MaybeUninit;
+use std::{arch::x86_64::__cpuid, mem::MaybeUninit, sync::LazyLock};
 
 use zeroize::Zeroizing;
 
@@ -17,6 +17,8 @@ use crate::{Backend, backend::Level};
 const SSE_LANE_COUNT: usize = 8;
 /// Bounds one kernel call, and with it the scratch buffer to which vacant lanes write.
 const MAX_STEP_LENGTH: usize = 4096;
+
+static IS_INTEL: LazyLock<bool> = LazyLock::new(|| __cpuid(0).ebx.to_le_bytes() == *b"Genu");
 
 /// The widest AES instructions to use.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,9 +121,11 @@ impl<'a> Lanes<'a> {
             (_, Width::Bits128) => kernels::encrypt_sse::<SSE_LANE_COUNT>,
             (..=8, Width::Bits256) => kernels::encrypt_vaes_256::<4>,
             (_, Width::Bits256) => kernels::encrypt_vaes_256::<8>,
-            (..=4, Width::Bits512) => kernels::encrypt_vaes::<1>,
-            (..=8, Width::Bits512) => kernels::encrypt_vaes::<2>,
-            (_, Width::Bits512) => kernels::encrypt_vaes::<4>,
+            (..=4, Width::Bits512) => kernels::encrypt_vaes::<1, false>,
+            (..=8, Width::Bits512) if *IS_INTEL => kernels::encrypt_vaes::<2, true>,
+            (..=8, Width::Bits512) => kernels::encrypt_vaes::<2, false>,
+            (_, Width::Bits512) if *IS_INTEL => kernels::encrypt_vaes::<4, true>,
+            (_, Width::Bits512) => kernels::encrypt_vaes::<4, false>,
         };
         // SAFETY: the jobs' keys prove that the CPU supports the kernel. Every pointer is valid for
         // `length` bytes, a multiple of the block length.
