@@ -30,3 +30,10 @@ a response starts only if the region has cached its whole range. Responses that 
 | Change | Bytes from the bucket per distinct byte, with three caches 85% full and four restarts |
 |---|---|
 | First version: after a restart every file counted as owned, and copies had at least 10% | 1.69 |
+| The class in the file's name, and 5% for copies; changed together | 1.00 |
+
+Warm `packages` traffic costs what local blobs do, but `long-tail` costs 6 to 14% more at one origin and 18 to 36% more at three. A profile of three origins
+had equal time in the relay threads, and the excess in the control threads: requests that spill to an origin whose own cache lacks the file are fetched from
+its owner. The excess at one origin was not profiled. Each hit opens and closes a file, where a local pack has a cached descriptor, so packs in the cache are the first thing to try.
+
+A cold image that exceeds all caches together is read up to 1.25 times, probably because the tags run further ahead of the edge's fill than the caches reach.
