@@ -39,6 +39,17 @@ Release 0.2.0 had [concentration](origin-choice.md), and 0.3.0 removed it with i
 
 Latency rose because the one busy origin's input moderation, then 4 ms, engaged at a third of the earlier load.
 
+With the origin's shards, its shorter input interval and the margin of 256, `concentrate_load` off and on in one build, one run each side by side:
+
+| | Origin µs per request | Session p50, ms | p99, ms |
+|---|---|---|---|
+| Small files, light | 482 to 345 | 6.9 to 5.3 | 31 to 18 |
+| Small files, heavy (overloaded in both) | 187 to 124 | 219 to 162 | 6,095 to 2,785 |
+| Long tail, light | 264 to 226 | 7.2 to 7.3 | 19 to 20 |
+| Long tail, heavy | 123 to 110 | 11.4 to 19.5 | 252 to 332 |
+
+In the last row one origin kept everything, because a thread counted only with the fraction of the threads that were active. One that stays above 90% now counts in full; that was not measured.
+
 ## Costs
 
 The first origin's death closes all of a quiet site's connections that are not long downloads, and the next origin's memory cache is cold. Connections and downloads never move back to the first origin; they end.

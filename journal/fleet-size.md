@@ -37,4 +37,15 @@ each connection was checked for revocation and stalls every 250 ms. One without 
 
 `scripts/benchmark-fleet-size`, edges with two workers.
 
-With 8 origins and 200 edges on a busy machine, all edges served 2.7 s after a restart of all origins.
+8 origins and 200 edges, one run each, on a machine with a load of 30 to 100:
+
+| | Before | Contacts and fewer links | And idle connections unpolled |
+|---|---|---|---|
+| Idle origin, cores | 0.126 | 0.083 | 0.054 |
+| Idle edge, cores | 0.0079 | 0.0036 | 0.0028 |
+| Idle traffic, MB/s | 1.6 | 1.25 | 1.25 |
+| All edges serve after a restart of all origins, s | 1.9 | 2.7 | 3.8 |
+| Traffic in the 20 s after it, MB | 88 | 102 | 98 |
+
+With 16 origins and 200 edges an idle origin took 0.043 cores. The restart is no cheaper than before, because edges try every origin while none answers.
+The time to serve includes the script's own requests, and was 31 s in a run at a load of 115 to 190. Aligning the probes of distance and the polls for takedowns with other timers came later, and was not measured.

@@ -36,7 +36,17 @@ Edges' reports reach only the status, which needs two edges and a twentieth of t
 
 `experiments/slow-origins/scenario.py`: five origins of one CPU, two edges, 59 kB packages, 5% on new connections.
 
-At 3,000 requests a second on a busy machine, p99 was 9 ms before starvation, 98 and 93 ms in its first two seconds, and 8 ms afterwards. No request failed.
+One run each at 3,000 requests a second, on a busy machine:
+
+| Fault | p99 before, ms | In its first two seconds | From 5 s | Failed requests |
+|---|---|---|---|---|
+| Stopped for 90 ms of each 100 | 9 | 98, 93 | 8 | 0 |
+| 15% loss, before the verdict was inherited | 9 | 393, 640 | 199 (11 until the relapse) | 0 |
+| 200 ms per disk read | 9 | 2,464, 1,398 | 9 | 185 |
+| One-way partition | 401 (noise) | 1,284, 80 | 12 | 116 |
+
+Runs at 70% of the measured capacity (17,000 requests a second) had a p99 of 65 to 556 ms before any fault, from other work on the machine, so they show nothing about recovery. In them 6 requests failed under
+starvation, 24 under loss and 208 with a hanging disk, which `status` had not named after 10 s.
 
 A one-way partition is a silent origin, as before: its open connections are closed after 1.2 s, and their requests in flight fail until the clients repeat them.
 In the simulation, neither pauses of the edge, 0.2% loss on all links for 30 minutes, nor a pause of 1 s of each origin in turn makes an outlier.

@@ -9,10 +9,7 @@ use splitkey_link::{
     rpc,
 };
 use splitkey_store::BlobRef;
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{sync::watch, time::timeout};
 
 use crate::cache::Cache;
 
@@ -64,7 +61,7 @@ pub async fn remove_taken_down_blobs(
     let polling = async {
         for poll_index in 0.. {
             let origin_count = origins.borrow().len().max(1);
-            sleep(POLL_INTERVAL / origin_count as u32).await;
+            splitkey_link::wait_for_tick(POLL_INTERVAL / origin_count as u32).await;
             if let Some(origin) = origins.borrow().get(poll_index % origin_count) {
                 let poll = poll_origin(client.clone(), origin.clone(), sender.clone());
                 tokio::spawn(timeout(POLL_TIMEOUT, poll));

@@ -19,6 +19,7 @@ use crate::distance::{MinRoundTrip, OriginDistances};
 /// The interval starts here and doubles while nothing changes.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(15);
+const PROBE_TICK: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What is known of each origin, by its name. One that has never answered is absent.
@@ -76,6 +77,10 @@ impl Prober {
         let mut interval = MIN_PROBE_INTERVAL;
         loop {
             tokio::time::sleep(interval).await;
+            // In the steady state, the probes of several edges share the origin's wake-ups.
+            if interval == MAX_PROBE_INTERVAL {
+                splitkey_link::wait_for_tick(PROBE_TICK).await;
+            }
             let result = tokio::time::timeout(PROBE_TIMEOUT, self.send_probes()).await;
             interval = match result {
                 Ok(Ok(true)) => MIN_PROBE_INTERVAL,
