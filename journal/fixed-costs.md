@@ -72,9 +72,21 @@ take 60 µs per request at 1,000/s instead of 112; the two were not measured apa
 Periodic tasks sleep until a common multiple of Unix time, a follower's consensus tasks run once a second or at a change of its view, and descriptor updates wait for a change. An idle origin of eight,
 with three edges, went from 24 to 14 millicores and from 235 to 105 wake-ups a second. Aligned keep-alives, and an exchange of histories with four peers at a time, came later and were not measured apart.
 
+## Result
+
+Three alternating rounds against commit ea16a861, at a load average of 100 on 32 cores. The later build also has the concentration on one origin, and the other changes up to commit 00c9a8d2.
+
+| Before; after | µs per request | Median session, ms | p99, ms |
+|---|---|---|---|
+| Small files, light | 580 (554-617); 364 (325-380) | 6.0 (5.7-7.8); 6.0 (5.6-6.1) | 44 (18-55); 27 (17-27) |
+| Long tail, medium | 203 (194-205); 130 (121-132) | 12 (10-13); 7 (7-28) | 98 (48-118); 49 (32-336) |
+| Long tail, heavy | 159 (152-164); 113 (92-113) | 32 (19-64); 12 (9-213) | 549 (125-573); 121 (65-1,638) |
+
+On small files that is 0.55 (0.54-0.60) and 0.92 (0.84-1.02) times nginx. The long tail's worst latencies are above all earlier ones; we did not trace them.
+
 ## What remains
 
-- At 1,000 requests/s an origin still takes more than nginx. The relay thread's profile is flat: a quarter is sleeping and waking others, and no other function has over 3.3%. The same work costs a third
+- At 1,000 requests/s the origins still take about as much as nginx. The relay thread's profile is flat: a quarter is sleeping and waking others, and no other function has over 3.3%. The same work costs a third
   as much in batches, so the rest is cold caches, and only latency buys batches.
 - 3, 8 and 32 origins take 199, 290 and 528 µs per request at 3,000/s (the second row's intervals), which misses the targets of 1.25 and 2 times. Of the 91 µs more at eight, the second responder has 19, the requester up to 34,
   Raft 13 and the control threads 22. At 32 the control threads have 193 and Raft 62, a publish included.
