@@ -69,3 +69,16 @@ It only moved the first write into the warm phases, and added three reads. It wa
 
 Preallocating the cache would move that cost to the start of the process, 8 GiB of it by default, for every origin of
 `splitkey dev` and of each test. A deployed origin pays it once in its life either way, so it was not built.
+
+## Nonblocking reads on a congested disk
+
+A worker's `preadv2(RWF_NOWAIT)` that misses the page cache still submits the read, and a worker can then [block](origin-outliers.md), probably on the device's full queue.
+`experiments/slow-origins/suspend-nonblocking-reads.patch` makes no such read for 1 s after any read has taken 50 ms. `scenario.py slow-disk --rate 4000 --origins 3`, two alternating runs on a busy machine:
+
+| | Connections cut | p99 of the fault's worst second |
+|---|---|---|
+| **Without it** | 140, 204 | 3.5 s, 2.3 s |
+| With it | 0, 0 | 14.5 s, 14.2 s |
+
+So those reads are the cause. But the accidental silence also makes edges close the connections, and with the patch their requests wait in the disk's queue instead. It was not kept:
+it needs a deadline on that wait, after which a request is refused and goes to another origin.
