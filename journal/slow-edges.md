@@ -26,11 +26,14 @@ A site without a DNS server therefore finds only slow disks.
 | Three slow probes of the last ten | By calculation, a path with 3% slow probes meets it in 0.3% of the windows, which at 300 edges is about once a second |
 | **Twice the address's own least duration plus 25 ms, in a cumulative sum** | A simulation of 300 edges for 30 minutes, with 2% of the probes delayed by a retransmission, has no finding |
 
+The first margin was 50 ms, with which an edge that is stopped for 90 ms of each 100 took 8.7 s to find. With 25 ms, a test on a machine at a load average of 180 then listed a second
+problem for one edge, probably this one: when all edges are near the threshold, one crosses it by chance. So the margin also grows by four times the fleet's median delay.
+
 At one probe a second the sum would need 5 s or more, so a slow probe is followed by others every 200 ms. That stops while most edges are suspect, since the cause is then an origin.
 The least duration expires after one to two minutes. A path that has become longer then counts as normal, while loss and a lack of CPU time still show, because some probes stay fast.
 
-A probe of a few kilobytes passes an idle link of 2 Mbit/s in a few milliseconds. So the existing test downloads are timed too. That takes three downloads (slow, fast elsewhere, slow again),
-because a client chooses the file and the first may wait for a slow peer's fill. It needs a file of about 200 kB or more, and finds nothing beyond a round trip of about 100 ms.
+A probe of a few kilobytes passes an idle link of 2 Mbit/s in a few milliseconds. So the existing test downloads are timed too. That takes four downloads (slow, twice elsewhere, slow again),
+because a client chooses the file, and each edge's first download may wait for a slow peer's fill. With one download elsewhere, that edge filled from the slow one and cleared it. It needs a file of about 200 kB or more, and finds nothing beyond a round trip of about 100 ms.
 
 ## Limits
 
@@ -39,4 +42,17 @@ Overload makes edges slow too, and an exclusion makes it worse for the others. S
 
 ## Result
 
-`scripts/test-regressions H230 -rP` prints the time to each exclusion.
+`scripts/test-regressions H230 -rP` prints the seconds to each exclusion. One origin and four edges under light load, on a busy machine. Cells are one run, and in brackets the worst of one to three
+runs before the fleet's delay entered the margin:
+
+| Fault | DNS | Peers | `status` |
+|---|---|---|---|
+| Stopped for 90 ms of each 100 | 3.5 (3.8) | 4.3 (4.3) | 3.5 (3.8) |
+| 20% loss | 3.7 (4.1) | 4.1 (4.4) | 3.5 (4.0) |
+| 2 Mbit/s, with clients | 4.5 (7.3) | 5.0 (7.4) | 4.4 (7.2) |
+| 2 Mbit/s, where probes bypass the queue | 17.7 | 17.8 | 17.6 |
+| A slow or a hung disk | 2.4 (2.6) | 2.5 (2.6) | 2.2 (2.3) |
+| Receives, but cannot send (no new mechanism) | 3.4 (3.9) | 5.4 (5.3) | 3.4 (4.6) |
+
+Before that change too, four healthy edges ran for 800 s at load averages up to 130, and none was left. Not measured: the clients' p99 at 70% of capacity, and loss under 20%, which by calculation is found
+only if it delays over a third of the probes.

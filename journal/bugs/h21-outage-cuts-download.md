@@ -11,6 +11,9 @@
 probes, whatever `TCP_USER_TIMEOUT` is, so a 45 s outage cut downloads. By calculation, surviving 5 minutes needs a limit of 36 s. The option is
 gone, and those downloads still resume up to 2 minutes after an outage, as the manual says.
 
+**Not built.** No call makes a socket retransmit before its timer. But the limit of 15 applies only while nothing is in flight, so both ends could set `TCP_RTO_MAX_MS` (Linux 6.15)
+just while a silent link has unacknowledged data.
+
 **Cost.** An origin keeps a dead edge's connections for 7 minutes instead of 5.
 
 **Test.** `H21` and `H50`.

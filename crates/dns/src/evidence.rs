@@ -132,6 +132,8 @@ impl EvidenceExchange {
                 _ => TestResult::Inconclusive,
             },
             TestResult::Slow(_) => {
+                // The other edge may first have to fill the file from this one.
+                download(control_address).await;
                 if let TestResult::Passed = download(control_address).await
                     && let result @ TestResult::Slow(_) = download(address).await
                 {

@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use splitkey_admin_api::slow_edges::SlowCause;
 
-/// A probe is slow beyond twice the least duration plus this.
+/// A probe is slow beyond the sum of twice the least duration, this margin, and this multiple of the
+/// fleet's delay. Without the last, delays that all edges share would single out one by chance.
 const MARGIN: Duration = Duration::from_millis(25);
+const FLEET_DELAY_FACTOR: u32 = 4;
 /// The least duration is that of one to two such periods. So a longer path soon becomes the normal one.
 const BASELINE_PERIOD: Duration = Duration::from_secs(60);
 /// A slow probe adds 1, and up to 1 more for each second by which it is late.
@@ -24,6 +26,8 @@ pub(crate) struct ProbeLatency {
     /// Of the current and the previous period.
     least_durations: [Option<Duration>; 2],
     period_start_time: Option<Instant>,
+    /// The recent mean of the durations beyond the least.
+    pub mean_delay: Duration,
     score: f64,
     /// When the first probe started since the score was last zero.
     episode_start_time: Option<Instant>,
@@ -31,8 +35,8 @@ pub(crate) struct ProbeLatency {
 }
 
 impl ProbeLatency {
-    /// Records a probe that has passed at `now`.
-    pub fn record_probe(&mut self, duration: Duration, now: Instant) {
+    /// Records a probe that has passed at `now`. `fleet_delay` is the edges' median `mean_delay`.
+    pub fn record_probe(&mut self, duration: Duration, fleet_delay: Duration, now: Instant) {
         if now - *self.period_start_time.get_or_insert(now) >= BASELINE_PERIOD {
             self.period_start_time = Some(now);
             self.least_durations = [None, self.least_durations[0]];
@@ -40,7 +44,9 @@ impl ProbeLatency {
         let current = self.least_durations[0].map_or(duration, |least| least.min(duration));
         self.least_durations[0] = Some(current);
         let least_duration = current.min(self.least_durations[1].unwrap_or(current));
-        let lateness = duration.checked_sub(2 * least_duration + MARGIN);
+        self.mean_delay = (3 * self.mean_delay + (duration - least_duration)) / 4;
+        let lateness =
+            duration.checked_sub(2 * least_duration + MARGIN + FLEET_DELAY_FACTOR * fleet_delay);
         let addend = lateness.map_or(TIMELY_PROBE_SCORE, |time| 1.0 + time.as_secs_f64().min(1.0));
         self.score = (self.score + addend).clamp(0.0, MAX_SCORE);
         self.episode_start_time =
@@ -89,7 +95,7 @@ mod tests {
             let milliseconds = normal_milliseconds + u64::from(is_delayed) * delay_milliseconds;
             let probe_duration = Duration::from_millis(milliseconds);
             now += probe_duration;
-            latency.record_probe(probe_duration, now);
+            latency.record_probe(probe_duration, Duration::ZERO, now);
             if latency.get_finding().is_some() {
                 return Some(now - start_time);
             }
@@ -118,12 +124,28 @@ mod tests {
     }
 
     #[test]
+    fn delays_that_all_edges_share_give_no_finding() {
+        let (mut latencies, mut now) = ([ProbeLatency::default(); 4], Instant::now());
+        let mut random = SmallRng::seed_from_u64(1);
+        for _ in 0..1800 {
+            now += PROBE_INTERVAL;
+            let mut delays = latencies.map(|latency| latency.mean_delay);
+            delays.sort();
+            for latency in &mut latencies {
+                let duration = Duration::from_millis(random.random_range(5..70));
+                latency.record_probe(duration, delays[1], now);
+                assert_eq!(latency.get_finding(), None);
+            }
+        }
+    }
+
+    #[test]
     fn longer_path_becomes_normal() {
         let (mut latency, start_time) = (ProbeLatency::default(), Instant::now());
         let mut record_probes = |seconds: std::ops::Range<u64>, milliseconds| {
             for second in seconds {
                 let now = start_time + Duration::from_secs(second);
-                latency.record_probe(Duration::from_millis(milliseconds), now);
+                latency.record_probe(Duration::from_millis(milliseconds), Duration::ZERO, now);
             }
             latency.get_finding().is_some()
         };

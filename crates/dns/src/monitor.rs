@@ -288,6 +288,7 @@ impl Monitor {
             (health.is_healthy() && !edge.load.is_draining).then(|| Observation {
                 edge_name: &edge.name,
                 region: &edge.region,
+                mean_delay: health.latency.mean_delay,
                 is_suspect: health.latency.is_suspect(),
                 finding: (health.latency.get_finding()).or(verdicts.get_slow_finding(&edge.name)),
             })
@@ -370,7 +371,8 @@ async fn run_probes(
         {
             let mut health = health.lock();
             if result.is_ok() {
-                (health.latency).record_probe(start_time.elapsed(), Instant::now());
+                let fleet_delay = *slow_edges.fleet_delay.lock();
+                (health.latency).record_probe(start_time.elapsed(), fleet_delay, Instant::now());
                 if health.latency.is_undecided() && !slow_edges.has_common_cause.load(Relaxed) {
                     interval = CONFIRMATION_INTERVAL;
                 }

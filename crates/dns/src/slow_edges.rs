@@ -19,6 +19,7 @@ const REPLY_LIFETIME: Duration = EXCHANGE_INTERVAL.saturating_add(EXCHANGE_TIMEO
 pub(crate) struct Observation<'a> {
     pub edge_name: &'a str,
     pub region: &'a str,
+    pub mean_delay: Duration,
     pub is_suspect: bool,
     pub finding: Option<SlowCause>,
 }
@@ -30,6 +31,8 @@ pub(crate) struct SlowEdgeExchange {
     exclusions: Mutex<BTreeMap<String, (BTreeSet<String>, Instant)>>,
     /// Most edges are slow, so more probes would only add to the origins' load.
     pub has_common_cause: AtomicBool,
+    /// The lower median of the addresses' `mean_delay`, or zero if there is only one.
+    pub fleet_delay: Mutex<Duration>,
 }
 
 impl SlowEdgeExchange {
@@ -49,6 +52,11 @@ impl SlowEdgeExchange {
     }
 
     pub fn update_findings(&self, observations: Vec<Observation>) {
+        let mut delays = Vec::from_iter(observations.iter().map(|address| address.mean_delay));
+        *self.fleet_delay.lock() = match delays.len() {
+            0 | 1 => Duration::ZERO,
+            count => *delays.select_nth_unstable((count - 1) / 2).1,
+        };
         let (new_findings, has_common_cause) = select_findings(observations);
         self.has_common_cause.store(has_common_cause, Relaxed);
         self.findings.send_if_modified(|findings| {
@@ -106,6 +114,7 @@ mod tests {
             let observations = addresses.split(' ').map(|text| Observation {
                 edge_name: &text[..1],
                 region: &text[1..2],
+                mean_delay: Duration::ZERO,
                 is_suspect: !text.ends_with('f'),
                 finding: text.ends_with('s').then_some(SlowCause::TestDownload {
                     bytes_per_second: 1,
