@@ -11,9 +11,7 @@ import contextlib
 import itertools
 import json
 import os
-import signal
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -22,6 +20,7 @@ import pytest
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content, start_wrapped_node
 from regressions.support.http_client import BackgroundLoad, fetch_responses, open_connection
+from regressions.support.slow_origins import throttle_process
 from regressions.support.steering import DnsServer
 from regressions.support.waiting import wait_until
 
@@ -69,25 +68,6 @@ def lose_packets():
             "nft add rule inet fault input meta mark 1 numgen random mod 100 < 20 drop",
         )
         yield
-
-
-@contextlib.contextmanager
-def throttle_process(pid, stopped_seconds, running_seconds):
-    has_ended = threading.Event()
-
-    def alternate_signals():
-        while not has_ended.wait(running_seconds):
-            os.kill(pid, signal.SIGSTOP)
-            has_ended.wait(stopped_seconds)
-            os.kill(pid, signal.SIGCONT)
-
-    thread = threading.Thread(target=alternate_signals, daemon=True)
-    thread.start()
-    try:
-        yield
-    finally:
-        has_ended.set()
-        thread.join()
 
 
 def start_edges(cluster):

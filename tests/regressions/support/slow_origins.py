@@ -16,14 +16,13 @@ from regressions.support.waiting import wait_until
 
 
 @contextlib.contextmanager
-def starve_origin(cluster, origin, period=0.3):
-    """Lets `origin` run for a tenth of each `period` seconds."""
-    (pid,), has_ended = cluster.list_pids(origin), threading.Event()
+def throttle_process(pid, stopped_seconds, running_seconds):
+    has_ended = threading.Event()
 
     def alternate_signals():
-        while not has_ended.wait(period * 0.1):
+        while not has_ended.wait(running_seconds):
             os.kill(pid, signal.SIGSTOP)
-            has_ended.wait(period * 0.9)
+            has_ended.wait(stopped_seconds)
             os.kill(pid, signal.SIGCONT)
 
     thread = threading.Thread(target=alternate_signals, daemon=True)
@@ -33,6 +32,12 @@ def starve_origin(cluster, origin, period=0.3):
     finally:
         has_ended.set()
         thread.join()
+
+
+def starve_origin(cluster, origin, period=0.3):
+    """Lets `origin` run for a tenth of each `period` seconds."""
+    (pid,) = cluster.list_pids(origin)
+    return throttle_process(pid, period * 0.9, period * 0.1)
 
 
 @contextlib.contextmanager
