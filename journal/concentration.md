@@ -50,6 +50,9 @@ With the origin's shards, its shorter input interval and the margin of 256, `con
 
 In the last row one origin kept everything, because a thread counted only with the fraction of the threads that were active. One that stays above 90% now counts in full; that was not measured.
 
+Light small files cost 421, 569 and 929 µs per request on 3, 8 and 32 origins (one run; 419, 682 and 1,181 for the previous release on an idle machine). That is 1.35 and 2.2 times, and misses the targets of 1.25 and 2.
+The first origin served every request in all three, so what remains is the work of origins without clients.
+
 ## Costs
 
 The first origin's death closes all of a quiet site's connections that are not long downloads, and the next origin's memory cache is cold. Connections and downloads never move back to the first origin; they end.
