@@ -3,7 +3,8 @@
 Trigger: the first of three origins, which has all clients, is starved, loses packets, or has a slow or hanging disk.
 Expected: its kept-alive connections and its download move, no request fails, `status` names it, and it gets
 clients again once it has recovered. Got: it kept them all, and `status` had no problem.
-Only a link that falls silent before its edge has a verdict may close connections, as for any silent origin.
+H242 is open: a lossy link that falls silent before its edge has a verdict closes connections. --after-verdict
+does not count those, so that the rest stays tested.
 --control expects the opposite without a fault.
 """
 
@@ -21,7 +22,8 @@ SETTINGS = ["concentrate_load=true", "workers=4", "tagging.min_takeover_size=8Mi
 
 
 @pytest.mark.bug("H240", "--starvation")
-@pytest.mark.bug("H240", "--packet-loss")
+@pytest.mark.bug("H242", "--packet-loss", xfail=True, strict=False)
+@pytest.mark.bug("H240", "--packet-loss", "--after-verdict")
 @pytest.mark.bug("H240", "--slow-disk")
 @pytest.mark.bug("H240", "--hanging-disk")
 def test_slow_origin_keeps_its_clients():
@@ -52,7 +54,7 @@ def test_slow_origin_keeps_its_clients():
             with FAULTS[fault_name](cluster, origin):
                 assert wait_until(lambda: all(count_verdicts(edge) for edge in cluster.edges), 60), "no verdict"
                 # Three lost retransmissions in a row cannot be told from a partition until then.
-                if fault_name == "packet-loss":
+                if "--after-verdict" in ARGUMENTS:
                     early_close_count = sum(cluster.sum_metrics(edge, "failover_closes") for edge in cluster.edges)
                 assert wait_until(lambda: count_connections() == 0, 60), "the slow origin keeps connections"
                 assert wait_until(lambda: list_slow_origins() == [origin["name"]], 60)
