@@ -51,8 +51,7 @@ pub struct PublishingConfig {
     /// Time for which every generation is kept after it was superseded.
     #[serde(with = "humantime_serde")]
     pub minimum_retention: Duration,
-    /// Generations beyond this count expire despite the two settings above, which bounds memory.
-    /// They are taken from the archive that has the most.
+    /// An archive with more generations is thinned by age, which bounds memory.
     pub max_generations: u64,
     /// Paths that the open publishes of one `publisher` credential may change together.
     pub max_staged_paths: u64,

@@ -36,8 +36,7 @@ pub(super) async fn get_capabilities(
         .catalog
         .require_format(FormatVersion::SIXTH))
     .await?;
-    // Runs while the publisher compares its source.
-    tokio::spawn(async move { context.check_space_for_additions().await });
+    context.start_space_check();
     Ok(Capabilities {
         upgrade_obstacle: None,
         time: get_unix_time(),

@@ -82,6 +82,16 @@ impl Context {
         result
     }
 
+    /// Renews an old check of the logs' space while the publisher compares its source.
+    pub(super) fn start_space_check(self) {
+        if !is_recent(
+            &self.replicator.0.recent_checks.space_check_time,
+            SPACE_CHECK_LIFETIME / 2,
+        ) {
+            tokio::spawn(async move { self.check_space_for_additions().await });
+        }
+    }
+
     pub(super) fn has_recent_space_check(&self) -> bool {
         is_recent(
             &self.replicator.0.recent_checks.space_check_time,
