@@ -61,12 +61,16 @@ impl EventLoop {
     }
 }
 
-/// Reads as a request does.
+/// Reads as a request for the root's listing does, which every commit affects.
 pub async fn read_through_handle(catalog: &Catalog) -> Result<FreshState, Unavailable> {
     let mut event_loop = EventLoop::new(catalog);
-    spawn_blocking(move || event_loop.read_state(1))
+    let state = spawn_blocking(move || event_loop.read_state(1))
         .await
-        .unwrap()
+        .unwrap()?;
+    match state.is_affected_by_open_change(b"/") && !state.covers_open_changes() {
+        true => catalog.read_barrier().await,
+        false => Ok(state),
+    }
 }
 
 /// Returns the new generation.
