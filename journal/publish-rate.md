@@ -71,3 +71,16 @@ arrived together with the entry that it named. Now the proof waits only for ackn
 
 By reading, a publish from Asia took 14 round trips to the majority and three log writes. Queries of a generation need no barrier, the first probe's generation is the base, `Begin` and the first batch are one entry,
 the check of the logs' space runs during the comparison, and the count of copies runs beside the wait for the other origins.
+
+## Measurements
+
+`splitkey-load bench-publish-rate`, 20 publishes a second, one run each on a shared machine. [The manual](../docs/performance.md#publishing) has the last three.
+
+| Build | Load average | Publish p99 | Other paths' p99, to that without publishes |
+|---|---|---|---|
+| Open changes and fewer round trips, 20 archives | 150, 180 | 2.58 s, 2.41 s | 7.3, 3.1 |
+| Also the acknowledged index, the 20 ms and the joined count, 1 archive | 35 | 1.95 s | 1.41 |
+
+The loads differ too much to credit the second row to its changes. Two runs at load averages of 275 and 360 collapsed. In the worse one most publishes failed and requests got 503, with no stale response:
+the benchmark starts publishes on time however many are running, and nothing limits those that an origin admits. Where edges closed idle connections, p99 rose to tens of seconds. The guess is that those
+clients reconnected to another region, where one connection cannot carry 31 requests a second.

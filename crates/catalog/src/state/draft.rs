@@ -22,6 +22,8 @@ use super::{
 
 /// Each this many bytes of a change's path and target count as one more staged path.
 const BYTES_PER_PATH: usize = 256;
+/// Bytes of the marks of a comparison that count for no quota. `splitkey publish` sends fewer.
+const MAX_FREE_MARK_SIZE: usize = 2 * super::MAX_COMPARED_SIZE;
 
 #[derive(Clone)]
 pub(super) struct Draft {
@@ -40,6 +42,8 @@ pub(super) struct Draft {
     prefix_change_count: usize,
     takedowns: BTreeMap<BlobRef, bool>,
     has_expiry_delays: bool,
+    /// It is counted only under a quota.
+    mark_size: usize,
     /// What the commit makes of [`Site::symlinks_changed_at`] at least, if it puts or removes a symlink.
     min_symlink_date: Option<u64>,
 
@@ -61,6 +65,7 @@ impl Draft {
             prefix_change_count: 0,
             takedowns: BTreeMap::new(),
             has_expiry_delays: false,
+            mark_size: 0,
             min_symlink_date: None,
 
             footprint: Footprint::new(prefix),
@@ -266,6 +271,12 @@ impl Draft {
         change: &Change,
         path_count: &mut u64,
     ) -> Result<Option<BlobRef>, Rejection> {
+        if let Change::MarkCompared(path) | Change::MarkUncompared(path) = change {
+            self.mark_size += path.measure_memory();
+            if self.mark_size <= MAX_FREE_MARK_SIZE {
+                return self.apply_change(change);
+            }
+        }
         let path = change.get_path().map_or(&[][..], CatalogPath::as_bytes);
         let target_length = match change.get_entry().map(|entry| &entry.content) {
             Some(Content::Symlink(target)) => target.len(),
