@@ -74,6 +74,8 @@ the check of the logs' space runs during the comparison, and the count of copies
 
 ## Measurements
 
+On one origin, 20 publishers in 20 archives ran at 178 a second after 4,200 publishes (development build), where the rate had fallen to one.
+
 `splitkey-load bench-publish-rate`, 20 publishes a second, one run each on a shared machine. [The manual](../docs/performance.md#publishing) has the last three.
 
 | Build | Load average | Publish p99 | Other paths' p99, to that without publishes |
