@@ -12,7 +12,7 @@ use splitkey_link::ServerStream;
 use tokio::net::TcpStream;
 
 use super::{
-    barrier::Responder,
+    barrier::serve_probes,
     errors::RequestError,
     messages::{IncarnationRequest, Request},
     network::AppendReply,
@@ -82,10 +82,7 @@ impl Node {
                 Request::GetPosition => send_reply(output, Ok(self.barrier.answer_probe())).await?,
                 Request::ServeBarrier => {
                     send_reply(output, Ok(())).await?;
-                    // While the process can create no thread, this loop answers the probes.
-                    if let Ok(responder) = Responder::spawn(self.barrier.clone()) {
-                        return responder.serve_connection(stream.into_inner()).await;
-                    }
+                    return serve_probes(stream, self.barrier.clone()).await;
                 }
                 Request::ReportSlowPeers(delays) => {
                     self.record_delay_report(&peer_name, delays);

@@ -43,7 +43,7 @@ use self::{
     suspension::ClockSample,
     timer::Timer,
 };
-pub use self::{ownership::Caller, responder::Responder};
+pub use self::{ownership::Caller, responder::serve_probes};
 use super::{
     config::ConsensusConfig,
     messages::PeerDelays,

@@ -14,17 +14,46 @@ use crate::consensus::{
     barrier::Barrier,
     errors::Reply,
     messages::Request,
-    transport::{MessageCodec, ShutdownOnDrop, frame_message},
+    position::Position,
+    transport::{Connection, MessageCodec, ShutdownOnDrop, frame_message},
+    types::LogId,
 };
 
+/// Returns when `connection` fails. Dropping the future closes it. If the process can create no thread,
+/// the calling task sends the same replies.
+pub async fn serve_probes(
+    mut connection: Connection<ServerStream>,
+    barrier: Arc<Barrier>,
+) -> anyhow::Result<()> {
+    if let Ok(responder) = Responder::spawn(barrier.clone()) {
+        return responder.serve_connection(connection.into_inner()).await;
+    }
+    loop {
+        let reply = create_reply(connection.receive_message().await?, &barrier)?;
+        connection.send_message(&reply).await?;
+    }
+}
+
+fn create_reply(
+    request: Request,
+    barrier: &Barrier,
+) -> anyhow::Result<Reply<(Position, Option<LogId>)>> {
+    anyhow::ensure!(
+        matches!(request, Request::GetPosition),
+        "a barrier's connection carries only GetPosition"
+    );
+    let position = barrier.answer_probe();
+    Ok(Ok((position, position.acknowledged)))
+}
+
 /// A thread that waits for its connection.
-pub struct Responder {
+struct Responder {
     connection: mpsc::SyncSender<RelayStream>,
     result: oneshot::Receiver<anyhow::Result<()>>,
 }
 
 impl Responder {
-    pub fn spawn(barrier: Arc<Barrier>) -> std::io::Result<Self> {
+    fn spawn(barrier: Arc<Barrier>) -> std::io::Result<Self> {
         let ((connection, connections), (result_sender, result)) =
             (mpsc::sync_channel(1), oneshot::channel());
         std::thread::Builder::new()
@@ -37,8 +66,7 @@ impl Responder {
         Ok(Self { connection, result })
     }
 
-    /// Returns when the connection fails. Dropping the future closes it.
-    pub async fn serve_connection(self, stream: ServerStream) -> anyhow::Result<()> {
+    async fn serve_connection(self, stream: ServerStream) -> anyhow::Result<()> {
         let stream = RelayStream::from_server(stream)?;
         rustix::io::ioctl_fionbio(&stream, false)?;
         let _socket = ShutdownOnDrop(stream.as_fd().try_clone_to_owned()?);
@@ -52,13 +80,7 @@ fn answer_probes(mut stream: RelayStream, barrier: &Barrier) -> anyhow::Result<(
     loop {
         stream.receive(&mut scratch, &mut input)?;
         while let Some(request) = codec.take_message(&mut input)? {
-            anyhow::ensure!(
-                matches!(request, Request::GetPosition),
-                "a barrier's connection carries only GetPosition"
-            );
-            let position = barrier.answer_probe();
-            let reply = Reply::Ok((position, position.acknowledged));
-            stream.enqueue(&frame_message(&reply)?)?;
+            stream.enqueue(&frame_message(&create_reply(request, barrier)?)?)?;
         }
         stream.flush()?;
     }
