@@ -3,7 +3,21 @@
 use splitkey_admin_api::publishing::GetHolds;
 use splitkey_catalog::state::{CatalogPath, Change};
 
-use super::{Planner, PublishError, Result, planner::refuse_unchanged_symlink};
+use super::{
+    Plan, Planner, PublishError, Result, planner::refuse_unchanged_symlink,
+    uncompared::list_uncompared_descendants,
+};
+
+impl Plan {
+    /// Returns a plan whose only `change` holds or releases `prefix`. It compares nothing below
+    /// `prefix`, so it commits beside the publishes that it is to stop.
+    pub fn from_hold(change: Change, prefix: &CatalogPath) -> Self {
+        Self {
+            uncompared_paths: list_uncompared_descendants(prefix),
+            ..Self::from_iter([change])
+        }
+    }
+}
 
 impl Planner<'_> {
     /// Fails on a misspelt `prefix`: one that is absent from `generation`, by default the current one.

@@ -339,13 +339,15 @@ impl Publication<'_> {
         plan: &mut Plan,
         named_archive: Option<CatalogPath>,
     ) -> Result<Vec<Change>> {
-        let changes_tree =
-            |change: &Change| matches!(change, Change::Remove(_)) || change.get_entry().is_some();
+        let changes_paths = |change: &Change| {
+            matches!(change, Change::Remove(_) | Change::SetHeld(..))
+                || change.get_entry().is_some()
+        };
         let mut records = Vec::from_iter(plan.private_paths.drain(..).map(Change::MarkPrivate));
         let mut newer_records = Vec::from_iter(named_archive.map(Change::NameArchive));
         let uncompared = plan.uncompared_paths.drain(..).map(Change::MarkUncompared);
         let compared = plan.compared_paths.drain(..).map(Change::MarkCompared);
-        if !plan.changes.iter().any(changes_tree) {
+        if !plan.changes.iter().any(changes_paths) {
             records.extend(uncompared);
             newer_records.extend(compared);
         } else if self.options.if_generation.is_none() {

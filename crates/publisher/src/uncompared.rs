@@ -62,19 +62,20 @@ pub(super) fn list_uncompared_paths(
                 return paths;
             }
             if !paths.contains(&path) {
-                // The catalog counts the parent entry of each recorded path as compared.
                 match subtrees[&path] {
-                    true => paths.extend(
-                        path.join(b"*")
-                            .into_iter()
-                            .flat_map(|child| [child, path.clone()]),
-                    ),
+                    true => paths.extend(list_uncompared_descendants(&path)),
                     false => paths.push(path),
                 }
             }
         }
     }
     paths
+}
+
+/// Returns the uncompared paths that stand for all below `path`, but not for its own entry. The catalog
+/// counts the parent entry of each recorded path as compared.
+pub(super) fn list_uncompared_descendants(path: &CatalogPath) -> Vec<CatalogPath> {
+    (path.join(b"*")).map_or(Vec::new(), |child| vec![child, path.clone()])
 }
 
 /// Returns paths that, with all below them, include each that a publish without a deletion compares.

@@ -94,8 +94,8 @@ impl Draft {
                 Change::Put(path, _)
                 | Change::PutFile(path, ..)
                 | Change::Remove(path)
-                | Change::SetHeld(path, _)
                 | Change::SetArchive(path, _) => footprint.record_change(path),
+                Change::SetHeld(prefix, _) => footprint.record_hold(prefix),
                 _ => {}
             }
         }
@@ -235,7 +235,7 @@ impl Draft {
             }
             Change::SetHeld(prefix, is_held) => {
                 self.prefix_change_count += 1;
-                self.footprint.record_change(prefix);
+                self.footprint.record_hold(prefix);
                 self.site.holds.set_membership(prefix, *is_held);
             }
             Change::AllowReplacement(prefix) => {

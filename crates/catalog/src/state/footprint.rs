@@ -3,6 +3,8 @@
 //! Of two concurrent commands, the later to commit conflicts if either changes a path that the other
 //! has compared or changed. So it neither undoes what the first has confirmed nor acts on what that
 //! has replaced. Each set can err only toward more conflicts.
+//!
+//! A hold undoes nothing, so it is a change only for later commits and for other holds.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,8 @@ pub(super) struct Footprint {
     uncompared: Vec<CatalogPath>,
     /// A new directory counts with all below it.
     pub changed: SubtreeSet,
+    /// The prefixes that it holds or releases.
+    holds: SubtreeSet,
     /// It has compared whether some prefix is immutable, which is no comparison of the paths there.
     names_immutability: bool,
     changes_immutability: bool,
@@ -38,8 +42,10 @@ impl Footprint {
 
     /// For a command of which only the prefix is known.
     pub fn for_whole_prefix(prefix: Option<CatalogPath>) -> Self {
+        let whole_prefix = prefix.clone().map(SubtreeSet::from).unwrap_or_default();
         Self {
-            changed: prefix.clone().map(SubtreeSet::from).unwrap_or_default(),
+            changed: whole_prefix.clone(),
+            holds: whole_prefix,
             names_immutability: true,
             changes_immutability: true,
             ..Self::new(prefix)
@@ -53,12 +59,16 @@ impl Footprint {
         if self.changed.is_empty() {
             widened.changed = SubtreeSet::default();
         }
+        if self.holds.is_empty() {
+            widened.holds = SubtreeSet::default();
+        }
         widened
     }
 
     /// Returns the bytes that [`Self::widen_to_prefix`] frees, or more.
     pub fn measure_paths(&self) -> usize {
-        self.compared.get_size() + self.changed.get_size() + self.measure_uncompared_paths()
+        let sets = [&self.compared, &self.changed, &self.holds];
+        sets.map(SubtreeSet::get_size).iter().sum::<usize>() + self.measure_uncompared_paths()
     }
 
     fn measure_uncompared_paths(&self) -> usize {
@@ -90,6 +100,11 @@ impl Footprint {
         self.changed.insert(path, MAX_COMPARED_SIZE);
     }
 
+    /// Records that `prefix` is held or released.
+    pub fn record_hold(&mut self, prefix: &CatalogPath) {
+        self.holds.insert(prefix, MAX_COMPARED_SIZE);
+    }
+
     pub fn record_immutability_change(&mut self, prefix: &CatalogPath) {
         self.changes_immutability = true;
         self.record_change(prefix);
@@ -106,16 +121,19 @@ impl Footprint {
             return self.overlaps_prefix(prefix);
         };
         self.changed.contains(prefix.as_bytes())
+            || self.holds.contains(prefix.as_bytes())
             || (own.contains(prefix)
                 && (self.compared.is_empty() || self.compared.contains(prefix.as_bytes()))
                 && !self.uncompared.iter().any(|path| path.overlaps(prefix)))
     }
 
+    /// `other` is that of an earlier commit.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.overlaps_prefix(other.prefix.as_ref())
             && (self.prefix.is_none()
                 || self.depends_on_changes_of(other)
                 || self.has_compared(&other.changed)
+                || self.has_compared(&other.holds)
                 || other.has_compared(&self.changed)
                 || (other.names_immutability && self.changes_immutability))
     }
@@ -124,6 +142,8 @@ impl Footprint {
     pub fn depends_on_changes_of(&self, other: &Self) -> bool {
         self.overlaps_prefix(other.prefix.as_ref())
             && (self.changed.intersects(&other.changed)
+                || self.changed.intersects(&other.holds)
+                || self.holds.intersects(&other.holds)
                 || (self.names_immutability && other.changes_immutability))
     }
 

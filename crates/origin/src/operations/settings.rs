@@ -20,6 +20,9 @@ use super::{propose_in_order, reject_as_invalid, reject_as_unavailable};
 /// Lets the clock gain on the dates once they are as far ahead as they may be. It is bounded, because
 /// a wrong clock must not block the settings.
 const DATE_LEAD_DELAY: Duration = Duration::from_secs(2);
+/// While a date is withheld, publishes advance the latest date with the clock. The update has this long
+/// to reach the log.
+const COMMIT_MARGIN_SECONDS: u64 = 3;
 
 pub(super) fn add_routes(routes: Routes, catalog: Catalog, replicator: Replicator) -> Routes {
     let read_catalog = catalog.clone();
@@ -75,7 +78,11 @@ async fn create_update(
     let mut update = Settings::create_update(&state, text, time).map_err(reject_as_invalid)?;
     if state.get_latest_date() >= update.max_date {
         tokio::time::sleep(DATE_LEAD_DELAY).await;
-        update.max_date = state.get_latest_date() + 1;
+        let state = (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+        let margin = state
+            .get_withheld_date()
+            .map_or(0, |_| COMMIT_MARGIN_SECONDS);
+        update.max_date = state.get_latest_date() + 1 + margin;
     }
     Ok(ExtensionCommand::UpdateSiteSettings(update))
 }

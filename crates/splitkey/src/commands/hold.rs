@@ -41,10 +41,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     Ok(
         publish_plan(&session, &arguments.commit, request, async |planner| {
-            Ok(Plan::from_iter([match arguments.release {
+            let change = match arguments.release {
                 true => planner.plan_release(prefix).await?,
                 false => planner.plan_hold(prefix, None).await?,
-            }]))
+            };
+            Ok(Plan::from_hold(change, prefix))
         })
         .await?,
     )

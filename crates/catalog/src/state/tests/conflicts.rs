@@ -65,6 +65,39 @@ fn commands_conflict_only_if_one_changes_what_the_other_has_compared() {
     }
 }
 
+/// W231.
+#[test]
+fn hold_conflicts_only_with_holds_its_own_entry_and_later_changes() {
+    let stage_hold = |state: &mut CatalogState, is_held| {
+        let changes = [
+            Change::SetHeld(parse_path("d"), is_held),
+            Change::MarkUncompared(parse_path("d/*")),
+            Change::MarkUncompared(parse_path("d")),
+        ];
+        state.stage_scoped(Some("d"), changes.into(), NOW).unwrap()
+    };
+    let commit_both = |mut state: CatalogState, [first, second]: [PublicationId; 2]| {
+        state.apply(state.build_commit(first)).unwrap();
+        let mut state = state.reload_snapshot();
+        state.apply(state.build_commit(second)).is_ok()
+    };
+    for (changes, compared, is_compatible) in [
+        ("d/a=2", "d/a", true),
+        ("", "d/a", true),
+        ("-d", "d", false),
+    ] {
+        let mut state = build_state(&["d/a=1"]);
+        let hold = stage_hold(&mut state, true);
+        let publish = state.stage_marked(changes, compared).unwrap();
+        assert_eq!(commit_both(state.clone(), [publish, hold]), is_compatible);
+        assert!(!commit_both(state, [hold, publish]), "{changes}");
+    }
+    let mut state = build_state(&["d/a=1"]);
+    let [hold, release] = [true, false].map(|is_held| stage_hold(&mut state, is_held));
+    assert!(!commit_both(state.clone(), [hold, release]));
+    assert!(!commit_both(state, [release, hold]));
+}
+
 /// H65.
 #[test]
 fn slow_job_commits_beside_a_source_with_thousands_of_names() {
