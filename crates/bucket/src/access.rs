@@ -118,6 +118,12 @@ impl BucketAccess {
             endpoint.is_none() || has_scheme("http://") || has_scheme("https://"),
             "key `store.endpoint`: expected https://HOST[:PORT] or http://HOST[:PORT]"
         );
+        // The library's errors quote the endpoint, and reach logs and `status`.
+        ensure!(
+            endpoint.as_ref().is_none_or(|url| !url.contains('@')),
+            "key `store.endpoint`: it must not contain credentials; set `store.access_key_id` and \
+             `store.secret_access_key_file`"
+        );
         // Each caller has a timeout of its own.
         let mut options = ClientOptions::new()
             .with_allow_http(has_scheme("http://"))

@@ -344,6 +344,12 @@ impl Inventory {
             state.visit_retained_blobs(&CatalogState::default(), |blob| {
                 retained.push(abbreviate_blob(blob))
             });
+        } else {
+            // A copy that the move has left may be the last one of a blob whose object is damaged.
+            let damaged = (state.get_bucket()).iter_damaged_segments(BlobRef::from_content(&[]));
+            let blobs = damaged.map(|segment| segment.blob);
+            let served = blobs.filter(|blob| !state.get_takedowns().contains(blob));
+            retained.extend(served.map(abbreviate_blob));
         }
         let mut reserved = Vec::from_iter(iter_reserved_blobs(state).map(abbreviate_blob));
         retained.sort_unstable();

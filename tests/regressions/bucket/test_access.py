@@ -3,8 +3,11 @@
 import ssl
 import subprocess
 
+import pytest
+
 from regressions.support.bucket import ACCESS_KEY_ID, SECRET_ACCESS_KEY, BucketCluster, FaultyProxy, S3Server
-from regressions.support.cluster import KIB, MIB, create_content, get_release_binary
+from regressions.support.case import IS_CONTROL
+from regressions.support.cluster import KIB, MIB, create_content, get_release_binary, start_command
 from regressions.support.commands import install_binary
 from regressions.support.http_client import fetch_responses
 from regressions.support.waiting import wait_until
@@ -57,3 +60,20 @@ def test_client_that_only_misses_is_refused_and_cached_content_is_not():
         assert any(status == 503 and b"bucket_reads" in body for status, body in responses)
         assert cluster.proxy.request_counts["GET"] <= 2 * sum(status == 200 for status, _ in responses) + 1
         assert cluster.fetch_path("/hello.txt")[0] == 200
+
+
+@pytest.mark.bug("X210")
+def test_secret_key_in_the_endpoint_is_not_printed():
+    """With an endpoint of the form http://KEY:SECRET@HOST, each failed request logged the secret key."""
+    with S3Server() as server, BucketCluster(server, 1) as cluster:
+        [origin] = cluster.origins
+        cluster.kill_node(origin)
+        user_info = "" if IS_CONTROL else f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}@"
+        cluster.environment["AWS_ENDPOINT_URL"] = f"http://{user_info}127.0.0.1:{cluster.proxy.server_port}"
+        cluster.proxy.faults["*"] = "forbid"
+        process = start_command(cluster, "origin", config=origin["config"])
+        wait_until(lambda: process.poll() is not None or "cannot read" in cluster.run_command("status").output, 30)
+        process.kill()
+        output = process.communicate()[0]
+        assert SECRET_ACCESS_KEY not in output
+        assert ("cannot read s3://" if IS_CONTROL else "must not contain credentials") in output, output

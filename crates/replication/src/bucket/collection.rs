@@ -7,15 +7,16 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anyhow::ensure;
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
-use splitkey_admin_api::{pack, publishing::BATCH_LENGTH};
+use splitkey_admin_api::{format::format_count, pack, publishing::BATCH_LENGTH};
 use splitkey_bucket::{Bucket, layout::list_part_sizes};
 use splitkey_catalog::{
     CatalogState,
     state::{BucketCommand, Namespace, ObjectId, ObjectName, StorePhase, StoredObject},
 };
-use splitkey_store::{BlobRef, VerifiedSegment};
+use splitkey_store::{BlobRef, Segment, VerifiedSegment};
 use tokio::time::{sleep, timeout};
 
 use super::writer::ObjectWriter;
@@ -137,21 +138,18 @@ impl Replicator {
         }
     }
 
-    /// Copies the needed members of each pack to new ones. One that cannot be read stays where it is, unless
-    /// its pack holds content that is taken down: it then joins `unneeded`.
+    /// Copies the needed members of each pack to new ones. One that cannot be read stays where it is, even
+    /// beside content that is taken down, because the failure may be transient and the pack is its only copy.
+    /// Returns the number of members that delay a takedown in this way.
     async fn rewrite_packs(
         &self,
-        removals: &mut [Removal],
+        removals: &[Removal],
         state: &CatalogState,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<usize> {
         let scope = self.open_upload_scope().await?;
         let mut contents = Vec::<VerifiedSegment>::new();
-        for Removal {
-            object,
-            needed,
-            unneeded,
-        } in removals
-        {
+        let mut blocking_count = 0;
+        for Removal { object, needed, .. } in removals {
             let mut unread = FxHashSet::from_iter(needed.iter().copied());
             let members = scope
                 .bucket
@@ -160,15 +158,11 @@ impl Replicator {
                 .into_iter()
                 .flatten();
             contents.extend(members.filter(|member| unread.remove(&member.get_segment().blob)));
-            // One wrong reply must not cost a blob its only location.
-            for blob in unread {
-                if !state.get_bucket().is_damaged(blob) {
-                    let segments = splitkey_store::Segment::list(blob).collect();
-                    self.record_damage(object.name.id, segments).await?;
-                } else if has_taken_down_member(object, state) {
-                    unneeded.push(blob);
-                }
+            if has_taken_down_member(object, state) {
+                blocking_count += unread.len();
             }
+            let segments = unread.into_iter().flat_map(Segment::list).collect();
+            self.record_damage(object.name.id, segments).await?;
         }
         let mut writer = ObjectWriter::new(scope.clone(), REWRITE_BATCH_LENGTH);
         let writing = pack::spawn_transfer(move || {
@@ -178,7 +172,8 @@ impl Replicator {
             writer.finish()
         });
         self.record_checked_objects(&scope.bucket, writing.await??)
-            .await
+            .await?;
+        Ok(blocking_count)
     }
 
     /// Deletes the retired objects whose delay has ended, and those with content that is taken down.
@@ -295,8 +290,9 @@ impl Collector {
         let (mut removals, is_takedown_held) = planning.await;
         removals.sort_by_key(|removal| removal.needed.is_empty());
         let pack_count = removals.partition_point(|removal| !removal.needed.is_empty());
-        for batch in removals[..pack_count].chunks_mut(REWRITE_BATCH_LENGTH) {
-            replicator.rewrite_packs(batch, &state).await?;
+        let mut blocking_count = 0;
+        for batch in removals[..pack_count].chunks(REWRITE_BATCH_LENGTH) {
+            blocking_count += replicator.rewrite_packs(batch, &state).await?;
         }
         let unneeded = Vec::from_iter(
             removals
@@ -324,7 +320,13 @@ impl Collector {
                 .iter()
                 .any(|removal| has_taken_down_member(&removal.object, &state));
         self.purged_takedown_version = is_purged.then_some(takedown_version);
-        replicator.recheck_damaged_blobs(bucket, &final_state).await
+        (replicator.recheck_damaged_blobs(bucket, &final_state)).await?;
+        ensure!(
+            blocking_count == 0,
+            "content that is taken down shares an object with {} that cannot be read; publish the source again",
+            format_count(blocking_count as u64, "retained file")
+        );
+        Ok(())
     }
 }
 

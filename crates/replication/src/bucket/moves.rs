@@ -90,7 +90,7 @@ impl Replicator {
                 cause: error.to_string()
             });
         }
-        let marker = match state.get_bucket().get_summary().marker {
+        let marker = match state.get_bucket().get_summary().get_binding_marker() {
             Some(marker) => marker,
             None => {
                 let identity = state

@@ -131,6 +131,14 @@ pub struct BucketSummary {
     pub stored_size: u64,
 }
 
+impl BucketSummary {
+    /// Returns `marker` while the site has content in its bucket, or writes there. Otherwise a move may choose
+    /// another bucket.
+    pub fn get_binding_marker(&self) -> Option<u64> {
+        (self.marker).filter(|_| self.phase != StorePhase::Local || self.object_count > 0)
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BucketState {
     summary: BucketSummary,
@@ -145,8 +153,8 @@ pub struct BucketState {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BucketCommand {
-    /// Has no effect unless `phase_version` is current. `marker` and `time` count only if the site has no
-    /// marker.
+    /// Has no effect unless `phase_version` is current. `marker` and `time` count only if the site is bound
+    /// to no bucket.
     SetPhase {
         phase: StorePhase,
         phase_version: u64,
@@ -389,11 +397,11 @@ impl CatalogState {
                 marker,
                 time,
             } if phase_version == summary.phase_version => {
-                (summary.phase, summary.phase_version) = (phase, phase_version + 1);
-                if summary.marker.is_none() {
+                if summary.get_binding_marker().is_none() {
                     (summary.marker, summary.collector) = (Some(marker), namespace);
                     summary.epoch_time = time;
                 }
+                (summary.phase, summary.phase_version) = (phase, phase_version + 1);
                 match phase {
                     StorePhase::Local => bucket.retire_all_objects(),
                     StorePhase::Bucket => {}
