@@ -18,7 +18,7 @@ static LOG_PREFIX: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"^\d{4}/\d\d/\d\d \d\d:\d\d:\d\d \[\d+\] "));
 /// The kind of update, the file's type, nine attributes and the path.
 static ITEM: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"^([<>ch.])([fdLDS])[ .+?a-zA-Z]{9} (.+)$"));
+    LazyLock::new(|| compile_pattern(r"^([<>ch.])([fdLDS])([ .+?a-zA-Z]{9}) (.+)$"));
 static OCTAL_ESCAPE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\\#([0-3][0-7]{2})"));
 /// What `--verbose`, `--stats` and `--log-file` add to a run without errors.
 static RSYNC_MESSAGE: LazyLock<Regex> = LazyLock::new(|| {
@@ -31,13 +31,17 @@ static RSYNC_MESSAGE: LazyLock<Regex> = LazyLock::new(|| {
 
 /// The paths that a publish compares instead of its whole directory. A path that is both written and
 /// removed is published if the directory has it, so the lists of several transfers can be concatenated.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct ChangeList {
-    prefix: CatalogPath,
+    pub(super) prefix: CatalogPath,
     /// The published directory's absolute paths, with which a line may start.
     roots: Vec<CatalogPath>,
     pub(super) written: BTreeSet<CatalogPath>,
     pub(super) removed: BTreeSet<CatalogPath>,
+    /// The part of `written` whose permissions rsync has changed.
+    pub(super) directories_with_new_mode: BTreeSet<CatalogPath>,
+    /// The part of `written` that existed before rsync changed its content or its permissions.
+    pub(super) updated_files: BTreeSet<CatalogPath>,
     /// For each directory, the names that are in `written` or lead to one of its paths.
     names: BTreeMap<CatalogPath, BTreeSet<Box<[u8]>>>,
 }
@@ -111,8 +115,19 @@ impl ChangeList {
             if let Some(path) = line.strip_prefix(b"*deleting   ") {
                 self.add_removed_path(&decode_escapes(path))
             } else if let Some(item) = ITEM.captures(line) {
-                let path = remove_link_target(&item[3], &item[2] == b"L", &item[1] == b"h")?;
-                self.add_written_path(&decode_escapes(path))
+                let path = remove_link_target(&item[4], &item[2] == b"L", &item[1] == b"h")?;
+                let path = self.parse_path(&decode_escapes(path))?;
+                let (is_new, has_new_mode) = (item[3].contains(&b'+'), item[3].contains(&b'p'));
+                match (&item[1], &item[2]) {
+                    (b".", b"d") if has_new_mode => {
+                        self.directories_with_new_mode.insert(path.clone())
+                    }
+                    (b".", b"f") if has_new_mode => self.updated_files.insert(path.clone()),
+                    (b"<" | b">", b"f") if !is_new => self.updated_files.insert(path.clone()),
+                    _ => false,
+                };
+                self.insert_written_path(path);
+                Ok(())
             } else if line.is_empty() || RSYNC_MESSAGE.is_match(line) {
                 Ok(())
             } else {
@@ -134,7 +149,11 @@ impl ChangeList {
     }
 
     fn add_written_path(&mut self, line: &[u8]) -> Result<()> {
-        let mut path = self.parse_path(line)?;
+        self.insert_written_path(self.parse_path(line)?);
+        Ok(())
+    }
+
+    pub(super) fn insert_written_path(&mut self, mut path: CatalogPath) {
         if path != self.prefix {
             self.written.insert(path.clone());
         }
@@ -143,7 +162,6 @@ impl ChangeList {
         {
             path = parent;
         }
-        Ok(())
     }
 
     fn add_removed_path(&mut self, line: &[u8]) -> Result<()> {

@@ -24,6 +24,7 @@ mod exclude;
 mod hashing;
 mod hold;
 mod immutability;
+mod implied_paths;
 mod listed_paths;
 mod mount_points;
 mod plan;

@@ -5,9 +5,9 @@ use std::collections::{HashMap, HashSet};
 use splitkey_catalog::state::{CatalogPath, Content};
 
 use super::{
-    ChangeList, Planner, PublishError, Result,
+    ChangeList, Planner, PublishError, Result, Scanner,
     planner::PathEntry,
-    skipped::report_paths,
+    skipped::{SkipReason, report_paths},
     source::{Difference, SourceDirectory},
 };
 
@@ -17,6 +17,7 @@ impl Planner<'_> {
     pub(super) async fn list_removed_entries(
         self,
         list: &ChangeList,
+        scanner: &Scanner<'_>,
         directories: &[SourceDirectory],
     ) -> Result<Vec<PathEntry>> {
         // The value tells whether the source decides the paths below one too: it is no directory.
@@ -48,7 +49,12 @@ impl Planner<'_> {
         }
         report_unlisted_content(directories);
 
-        let paths = Vec::from_iter(list.removed.iter().cloned());
+        // The scan reads only the parents of written paths, so it has not classified the others.
+        let (protected, paths): (Vec<_>, Vec<_>) =
+            (list.removed.iter().cloned()).partition(|path| is_protected_by_parent(path, scanner));
+        report_paths(protected.iter(), |path| {
+            format!("{path} is listed for removal, but is in an excluded directory and stays")
+        });
         let entries = self.session.get_entries(self.generation, &paths).await?;
         let unpublished = (paths.iter().zip(&entries)).filter_map(|(path, entry)| {
             (entry.is_none() && !found.contains_key(path)).then_some(path)
@@ -66,6 +72,19 @@ impl Planner<'_> {
         });
         Ok(removed)
     }
+}
+
+/// An excluded directory protects all below it from deletion, except for secrets.
+fn is_protected_by_parent(path: &CatalogPath, scanner: &Scanner) -> bool {
+    let parent_reasons = (path.iter_ancestors())
+        .take_while(|parent| parent != scanner.prefix)
+        .filter_map(|parent| scanner.classify_name(&parent, true));
+    let reasons = Vec::from_iter(parent_reasons);
+    !reasons.is_empty()
+        && (reasons
+            .into_iter()
+            .chain(scanner.classify_name(path, false)))
+        .all(|reason| reason == SkipReason::Excluded)
 }
 
 /// A listed directory stands for itself alone, as in rsync, which its user may not expect.

@@ -211,7 +211,10 @@ impl Planner<'_> {
             .add_descendants(published.into_iter().collect())
             .await?;
         if let Some(list) = scanner.change_list {
-            omitted.extend(self.list_removed_entries(list, directories).await?);
+            omitted.extend(
+                self.list_removed_entries(list, scanner, directories)
+                    .await?,
+            );
             omitted.sort_by(|left, right| left.0.cmp(&right.0));
             omitted.dedup();
         }

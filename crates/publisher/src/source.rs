@@ -35,7 +35,7 @@ use super::{
 };
 
 /// Where `rsync --delay-updates` keeps files until its transfer ends.
-const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
+pub(super) const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
 
 /// Tells whether a web server that runs as another user could read the file or list the directory.
 fn is_public(status: &Stat) -> bool {

@@ -192,6 +192,10 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         planner.check_mutable_paths(mutable, immutable).await?;
         // Since the previous attempt, a symlink in any of the arguments may have moved.
         let root = resolve_root().map_err(PublishError::Local)?;
+        let change_list = match &change_list {
+            Some(list) if bucket.is_none() => Some(planner.add_implied_paths(list, &root).await?),
+            list => list.clone(),
+        };
         let open_source = async {
             anyhow::Ok(match &bucket {
                 Some(bucket) => {
