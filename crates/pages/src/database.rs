@@ -6,6 +6,7 @@
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         OnceLock,
@@ -19,7 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, config::DbConfig};
 
-use crate::PageHash;
+use crate::{PageHash, record::describe_invalid_data};
 
 const FILE_NAME: &str = "pages.sqlite";
 /// Bounds the concurrent reads. Each connection takes two descriptors.
@@ -69,6 +70,8 @@ pub(crate) struct Database {
     /// Spreads the threads that find no idle reader.
     wait_count: AtomicUsize,
     has_read_only_index: AtomicBool,
+    /// Of the file that has this store's pages.
+    inode: OnceLock<u64>,
     writer: Mutex<Writer>,
     pub counts: Mutex<Counts>,
 }
@@ -125,6 +128,7 @@ impl Database {
             readers: Default::default(),
             wait_count: AtomicUsize::new(0),
             has_read_only_index: AtomicBool::new(false),
+            inode: OnceLock::new(),
             writer: Mutex::default(),
             counts: Mutex::default(),
         }
@@ -146,6 +150,22 @@ impl Database {
         // A failed conversion also releases the shared lock.
         handle.lock_shared()?;
         Ok(is_shared)
+    }
+
+    /// Fails if the file has been deleted or replaced since the first call. A connection keeps writing to
+    /// such a file, and a new file lacks the pages that a save takes to be stored.
+    fn check_file_identity(&self) -> io::Result<()> {
+        let inode = match fs::metadata(self.directory.join(FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?.ino()),
+        };
+        match (inode, self.inode.get()) {
+            (None, None) => Ok(()),
+            (Some(inode), _) if *self.inode.get_or_init(|| inode) == inode => Ok(()),
+            _ => Err(describe_invalid_data(format_args!(
+                "{FILE_NAME} has been deleted or replaced"
+            ))),
+        }
     }
 
     /// The first connection writes the log's index to a file. On a disk that refuses that, the index is
@@ -210,6 +230,7 @@ impl Database {
     }
 
     pub fn load_counts(&self) -> io::Result<()> {
+        self.check_file_identity()?;
         let counts = self.run_query(read_counts)?;
         *self.counts.lock() = counts;
         Ok(())
@@ -264,6 +285,7 @@ impl Database {
     }
 
     fn open_writer(&self) -> io::Result<Connection> {
+        self.check_file_identity()?;
         fs::create_dir_all(&self.directory)?;
         let handle = self.lock_directory()?;
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
@@ -300,6 +322,7 @@ impl Database {
             transaction.commit().map(|()| counts)
         };
         let counts = { commit }().map_err(convert_error)?;
+        self.check_file_identity()?;
         (*self.counts.lock(), writer.connection) = (counts, Some(connection));
         Ok(())
     }

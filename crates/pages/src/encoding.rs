@@ -125,6 +125,9 @@ impl Encoder {
                 }
             }
             (Some(store), None) if Arc::ptr_eq(store, &self.target) => {}
+            (Some(_), None) if self.target.can_reuse_page(hash) => {}
+            // The other store may be damaged, so the copy in memory comes first.
+            (Some(_), None) if link.get_cached_page().is_some() => return Ok(false),
             (Some(store), None) => self.target.copy_subtree(hash, store)?,
             (None, Some(_)) if self.target.contains_page(hash)? => {}
             (None, _) => return Ok(false),

@@ -8,7 +8,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -76,6 +76,8 @@ pub struct PageStore {
     /// The pages whose last read has failed.
     unreadable: Mutex<BTreeSet<PageHash>>,
     read_count: AtomicU64,
+    /// Is asked for the pages that this store cannot read.
+    replacement: OnceLock<Arc<PageStore>>,
 }
 
 impl PageStore {
@@ -87,6 +89,7 @@ impl PageStore {
             buffer: Mutex::default(),
             unreadable: Mutex::default(),
             read_count: AtomicU64::new(0),
+            replacement: OnceLock::new(),
         })
     }
 
@@ -188,8 +191,25 @@ impl PageStore {
         }
     }
 
-    /// Returns the verified record of `hash`, or `None` if this store lacks it. Blocks.
+    /// For a damaged store. A map keeps reading from the store that it was loaded from or first saved to,
+    /// so it needs this to reach the intact copies in `replacement`.
+    pub fn set_replacement(&self, replacement: Arc<Self>) {
+        let _ = self.replacement.set(replacement);
+    }
+
+    /// Returns the verified record of `hash`, or `None` if this store and its replacement lack it. Blocks.
     pub(crate) fn find_record(&self, hash: PageHash) -> io::Result<Option<Bytes>> {
+        let result = self.find_own_record(hash);
+        if !matches!(result, Ok(Some(_)))
+            && let Some(replacement) = self.replacement.get()
+            && let Ok(Some(record)) = replacement.find_record(hash)
+        {
+            return Ok(Some(record));
+        }
+        result
+    }
+
+    fn find_own_record(&self, hash: PageHash) -> io::Result<Option<Bytes>> {
         let buffered = self.buffer.lock().records.get(&hash).cloned();
         let Some(database) = self.database.as_ref().filter(|_| buffered.is_none()) else {
             return Ok(buffered);

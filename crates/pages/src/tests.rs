@@ -205,6 +205,35 @@ fn damaged_page_is_an_error_until_it_is_repaired() {
 }
 
 #[test]
+fn map_of_a_damaged_store_reads_from_its_replacement() {
+    let [directory, new_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let saved = open_store(directory.path()).save_value(&create_map(2000, 0));
+    let (store, map) = reopen_map(directory.path(), &saved.unwrap().manifest);
+    let connection = rusqlite::Connection::open(directory.path().join("pages/pages.sqlite"));
+    (connection.unwrap().execute("DELETE FROM pages", [])).unwrap();
+    let replacement = open_store(new_directory.path());
+    store.set_replacement(replacement.clone());
+    assert!(catch_read_error(|| map.get(&1000)).is_err());
+
+    replacement.save_value(&create_map(2000, 0)).unwrap();
+    assert_eq!(store.recheck_unreadable_pages(), []);
+    assert_eq!(list_items(&map), list_items(&create_map(2000, 0)));
+}
+
+#[test]
+fn save_fails_after_the_database_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, map) = (open_store(directory.path()), create_map(2000, 0));
+    store.save_value(&map).unwrap();
+    fs::remove_dir_all(directory.path().join("pages")).unwrap();
+    // The second attempt has no open connection.
+    for _ in 0..2 {
+        let error = store.save_value(&map).err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    }
+}
+
+#[test]
 fn old_copy_of_the_database_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("pages/pages.sqlite");

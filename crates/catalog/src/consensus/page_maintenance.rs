@@ -91,8 +91,7 @@ impl Node {
 
     /// Also updates the metrics of the page store. Never returns.
     pub(super) async fn run_page_repair(&self) {
-        let (state, mut attempt_count, mut counted_reads) = (&self.storage.state, 0, 0);
-        let mut repaired_count = 0;
+        let (state, mut repaired_count, mut counted_reads) = (&self.storage.state, 0, 0);
         loop {
             wait_for_tick(CHECK_INTERVAL).await;
             let statistics = state.pages.get_current().store.get_statistics();
@@ -108,6 +107,15 @@ impl Node {
                 }
             }
             METRICS.unreadable_pages.set(unreadable_count as i64);
+        }
+    }
+
+    /// Runs beside [`Self::run_page_repair`], because the write of a copied state may wait for a repair.
+    /// Never returns.
+    pub(super) async fn run_state_replacement(&self) {
+        let (state, mut attempt_count) = (&self.storage.state, 0);
+        loop {
+            wait_for_tick(CHECK_INTERVAL).await;
             let is_stuck = state.is_apply_blocked() || state.pages.is_replacing();
             attempt_count = if is_stuck { attempt_count + 1 } else { 0 };
             if attempt_count >= MAX_REPAIR_ATTEMPT_COUNT {
@@ -217,7 +225,10 @@ impl Node {
             connection.receive_reply::<()>().await
         };
         run_with_timeout(self.transport.request_timeout, request).await?;
-        let (applied, _) = receive_state(connection, store).await?;
+        let (applied, _) = receive_state(connection, store.clone()).await?;
+        // Raft stays stopped until the state is on the disk, so a store that refuses it must fail before that.
+        let (saving_state, stored) = (state.clone(), applied.catalog.to_stored_state());
+        run_blocking(move || saving_state.pages.save_value(&store, &stored)).await?;
         let log_id = applied.progress.log_id.context("it is empty")?;
         // The applied position may not go back, because barriers have seen it.
         let is_usable = || {

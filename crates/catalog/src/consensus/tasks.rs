@@ -45,6 +45,7 @@ impl Node {
             self.run_timeout_adjustment(),
             self.run_page_saving(),
             self.run_page_repair(),
+            self.run_state_replacement(),
             self.run_page_collection(),
         );
     }

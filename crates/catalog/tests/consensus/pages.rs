@@ -97,9 +97,13 @@ async fn create_cluster(origin_count: usize) -> Cluster {
 
 /// Runs `statement` on the rows that have version 0 of the file `DAMAGED_INDEX`.
 fn damage_page(cluster: &Cluster, index: usize, statement: &str) {
+    damage_page_of_file(cluster, index, DAMAGED_INDEX, statement);
+}
+
+fn damage_page_of_file(cluster: &Cluster, index: usize, file_index: u64, statement: &str) {
     let connection = rusqlite::Connection::open(get_database_path(cluster, index)).unwrap();
     let statement = format!("{statement} WHERE instr(record, ?)");
-    let row_count = connection.execute(&statement, [create_blob(DAMAGED_INDEX, 0).hash.0]);
+    let row_count = connection.execute(&statement, [create_blob(file_index, 0).hash.0]);
     assert_eq!(row_count, Ok(1));
 }
 
@@ -240,6 +244,25 @@ async fn origin_that_cannot_apply_an_entry_copies_a_later_state() {
     publish_files(&cluster, DAMAGED_INDEX..DAMAGED_INDEX + 1, 1).await;
     // The others no longer need the page, as after a collection.
     (0..3).for_each(|index| damage_page(&cluster, index, "DELETE FROM pages"));
+    cluster.start_origins([2]).await;
+    wait_for_files(&cluster, 2, |index| u64::from(index == DAMAGED_INDEX)).await;
+    cluster.wait_until_ready().await;
+}
+
+/// H260: the write of the copied state waited for a repair, which waited for that write.
+#[tokio::test]
+async fn origin_copies_a_later_state_although_its_database_is_malformed() {
+    let mut cluster = create_cluster(3).await;
+    cluster.stop_origins([2]).await;
+    publish_files(&cluster, DAMAGED_INDEX..DAMAGED_INDEX + 1, 1).await;
+    (0..3).for_each(|index| damage_page(&cluster, index, "DELETE FROM pages"));
+    damage_page_of_file(&cluster, 2, 5, "UPDATE pages SET record = zeroblob(500)");
+    // Like damage in a part of the file that only writes read.
+    let trigger =
+        "CREATE TRIGGER damage BEFORE INSERT ON pages BEGIN SELECT RAISE(ABORT, 'malformed'); END";
+    let connection = rusqlite::Connection::open(get_database_path(&cluster, 2)).unwrap();
+    connection.execute_batch(trigger).unwrap();
+    drop(connection);
     cluster.start_origins([2]).await;
     wait_for_files(&cluster, 2, |index| u64::from(index == DAMAGED_INDEX)).await;
     cluster.wait_until_ready().await;

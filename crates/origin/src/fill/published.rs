@@ -22,6 +22,9 @@ pub(super) const SHARD_COUNT: usize = 256;
 /// Bounds how long an edge can obtain new leases on the blobs of an expired generation.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(10);
 const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Failed comparisons with the indexed state, after which the whole catalog is read instead. The unreadable
+/// page may belong to that state alone, and then no other origin need have it.
+const MAX_COMPARISON_COUNT: usize = 5;
 
 /// 64-bit fingerprints of the blobs of retained generations. Those of expired blobs stay until the
 /// set has doubled, or for at most twice `EXPIRY_CHECK_INTERVAL`.
@@ -111,10 +114,18 @@ impl PublishedBlobs {
 impl Index {
     /// Waits while the catalog is unreadable, because an incomplete set would deny published blobs.
     async fn add_new_generations(self: &Arc<Self>) {
-        while self.try_add_new_generations().await.is_err() {}
+        for attempt_index in 0.. {
+            let reads_whole_catalog = attempt_index >= MAX_COMPARISON_COUNT;
+            if (self.try_add_new_generations(reads_whole_catalog).await).is_ok() {
+                return;
+            }
+        }
     }
 
-    async fn try_add_new_generations(self: &Arc<Self>) -> Result<(), ReadError> {
+    async fn try_add_new_generations(
+        self: &Arc<Self>,
+        reads_whole_catalog: bool,
+    ) -> Result<(), ReadError> {
         let mut indexed_state = self.indexed_state.clone().lock_owned().await;
         let (index, state) = (self.clone(), self.states.borrow().clone());
         if state.generation() == indexed_state.generation() {
@@ -129,7 +140,11 @@ impl Index {
                 *indexed_state = Arc::default();
             }
             let fingerprints = index.fingerprints.load_full();
-            catch_read_error(|| fingerprints.add_blobs(&state, &indexed_state))
+            let earlier = match reads_whole_catalog {
+                true => Arc::default(),
+                false => indexed_state.clone(),
+            };
+            catch_read_error(|| fingerprints.add_blobs(&state, &earlier))
                 .map(|()| *indexed_state = state)
                 // The lock makes every caller wait.
                 .inspect_err(|_| std::thread::sleep(READ_RETRY_INTERVAL))

@@ -7,7 +7,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use splitkey_pages::PageStore;
+use serde::Serialize;
+use splitkey_pages::{PageStore, PinnedManifest};
 
 use super::directory::{KEPT_COPY_EXTENSIONS, SNAPSHOT_FILE};
 
@@ -112,8 +113,24 @@ impl PageStores {
         if !std::mem::replace(&mut self.stores.lock().is_replacing, true) {
             let number = self.find_last_number() + 1;
             tracing::error!("the catalog's page store is damaged; moving to {NAME_PREFIX}{number}");
-            self.select_store(number);
+            let damaged = self.get_current().store;
+            damaged.set_replacement(self.select_store(number));
         }
+    }
+
+    /// Like [`PageStore::save_value`], and replaces `store` if that finds it damaged. Blocks.
+    pub fn save_value(
+        &self,
+        store: &Arc<PageStore>,
+        value: &impl Serialize,
+    ) -> io::Result<PinnedManifest> {
+        store.save_value(value).inspect_err(|error| {
+            if error.kind() == io::ErrorKind::InvalidData
+                && Arc::ptr_eq(store, &self.get_current().store)
+            {
+                self.replace_damaged_store();
+            }
+        })
     }
 
     pub fn is_replacing(&self) -> bool {

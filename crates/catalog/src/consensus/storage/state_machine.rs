@@ -347,12 +347,8 @@ impl StateStore {
         if applied.progress.log_id.is_some() {
             directory.update_format_marker(applied.catalog.get_format_version())?;
             let stored = applied.catalog.to_stored_state();
-            let pinned = stored.map(|stored| store.save_value(&stored)).transpose();
-            let pinned = pinned.inspect_err(|error| {
-                if error.kind() == io::ErrorKind::InvalidData {
-                    self.pages.replace_damaged_store();
-                }
-            })?;
+            let pinned = stored.map(|stored| self.pages.save_value(&store, &stored));
+            let pinned = pinned.transpose()?;
             let content = match &pinned {
                 Some(pinned) => SnapshotContent::Paged(SavedPages {
                     store_number: number,
