@@ -184,3 +184,39 @@ CPU µs per request at light and medium load, one run each, the servers of a row
 - lighttpd is level with nginx, and stays as a check (`--peer scripts/peers/lighttpd`). It and both nginx builds use OpenSSL 3.6. H2O and Traffic Server were Debian's, on OpenSSL 3.0, which is a handicap; their scripts are in `experiments/peers`.
 - **Wrong guess:** glibc's allocator has 15% of nginx's samples on small files, so tcmalloc should help. It did not, and the first baseline, taken with it, overstated the ratios on large files by up to 1.4x.
 - nginx 1.26 does not compile against OpenSSL 4.0. The guests have no kernel TLS.
+
+### Distance to the roofline
+
+Commit 5c3053e8 in the run of [performance.md](../docs/performance.md#against-nginx); medians in CPU µs per request, at light and at heavy load. "Allowed" is nginx's figure divided by the target.
+
+| Traffic | nginx | Allowed | All origins | Tag threads | Relay threads | Barrier, consensus and control threads |
+|---|---|---|---|---|---|---|
+| `packages` | 559, 609 | 280, 305 | 467, 330 | 164, 137 | 218, 158 | 103, 30 |
+| `images` | 1,287, 1,116 | 515, 446 | 757, 710 | 480, 526 | 176, 136 | 101, 39 |
+| `small-files` | 391, 296 | 156, 118 | 371, 162 | | 299, 143 | 68, 18 |
+| `long-tail` | 218, 207 | 109, 104 | 202, 119 | 7, 6 | 140, 97 | 48, 14 |
+
+- **Images** are bound by HMAC, which this CPU runs unshared at 3.4 GB/s (SHA-1) and 1.9 to 3.0 (SHA-256). The tag threads alone use what is allowed, so 2.5x needs shared schedules or AVX-512.
+- **Small files** have a floor of about 30 µs per request in [elliptic curves](request-path.md), measured on another CPU. The same requests cost the relay threads twice as much at light load as at heavy load: that half is wake-ups and cold caches.
+- **At light load** the threads that serve no request use 20 to 44% of what is allowed. That includes one publish in each phase of 4 s.
+- **Cold edges** are furthest from their target. On `long-tail --scale 0.5`, their fill threads take 181 µs and their relay threads 158.
+
+### The regression of release 0.4.0
+
+`long-tail --scale 0.5 --phases cold-medium`, three rounds on the same guest, µs per request:
+
+| | 0.3.0 | 0.4.0 | 5c3053e8 |
+|---|---|---|---|
+| Origins | 275 (270-279) | 311 (308-312) | 217 (207-236) |
+| Their control threads, which serve fill | 40 | 79 | 31 |
+| Edges | 352 | 403 | 340 |
+| Their fill threads | 174 | 233 | 181 |
+| Session p50; p99, ms | 9.5; 31 (30-32) | 16; 73 (72-75) | 9.7; 120 (63-195) |
+
+The 13 to 14% were all in the two ends of fill, and are gone. The commit that caused them was not bisected. The p99 of cold pipelines is not repaired, and is not traced.
+With warm caches, three rounds of `long-tail` and `packages` on a busy machine showed no difference between the two releases, within ranges of 20% or more.
+
+### Wrong build profile
+
+A first baseline used release builds without link-time optimization, to save minutes. Those leave calls inside the SIMD kernels, and gave 0.4.0's edges 0.9 to 1.0x on `packages` and `images` at heavy load,
+against 1.6x in the real profile and with a stronger nginx. Publish only figures of the real profile.
