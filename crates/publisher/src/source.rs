@@ -245,8 +245,12 @@ impl SourceDirectory {
         self.sum_files().has_files()
     }
 
+    pub(super) fn is_collapsed(&self) -> bool {
+        self.summary.is_some()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
-        self.children.is_empty() && self.summary.is_none()
+        self.children.is_empty() && !self.is_collapsed()
     }
 
     pub(super) fn list_subdirectories(&self) -> Result<Vec<CatalogPath>, InvalidPath> {

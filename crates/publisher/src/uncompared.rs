@@ -146,10 +146,12 @@ fn is_decided_by_source(
         return is_decided_by_source(&parent, directories);
     };
     let skipped = &directory.skipped_children;
-    (directory
-        .children
-        .binary_search_by(|child| child.name[..].cmp(name)))
-    .is_ok()
+    // A collapsed subtree equals the published one, so every path in it has been compared.
+    directory.is_collapsed()
+        || (directory
+            .children
+            .binary_search_by(|child| child.name[..].cmp(name)))
+        .is_ok()
         || (skipped.binary_search_by(|(other, _)| other.cmp(path)))
             .is_ok_and(|index| skipped[index].1.is_confidential())
 }

@@ -74,3 +74,13 @@ def test_write_in_place_applies_to_every_hard_link(cluster):
         (upstream / "a/file").write_bytes(content)
         publish_itemized_changes(cluster, upstream, rsync_options=["--inplace"])
         assert [get_response(cluster, path)[2] for path in ("/a/file", "/b/file")] == [content] * 2
+
+
+@pytest.mark.bug("B231", xfail=True)
+def test_list_of_an_interrupted_transfer_can_be_published(cluster):
+    """rsync lists a file before its transfer. If that is interrupted and upstream removes it, no later line does."""
+    mirror, changes = cluster.directory / "mirror", cluster.directory / "changes"
+    write_files(mirror, {"index": b"1"})
+    changes.write_text(">f+++++++++ interrupted\n" * (not IS_CONTROL) + ">f+++++++++ index\n")
+    result = cluster.run_command("publish", mirror, "--itemized-from", changes)
+    assert result.returncode == 0, result.output

@@ -18,8 +18,8 @@ pub struct Arguments {
     /// End the hold of PATH
     #[arg(long)]
     release: bool,
-    /// Print the held paths
-    #[arg(long, conflicts_with_all = ["prefix", "release"])]
+    /// Print the held paths; `history --json` has them too
+    #[arg(long, conflicts_with_all = ["prefix", "release", "json"])]
     list: bool,
     #[command(flatten)]
     commit: CommitOptions,
