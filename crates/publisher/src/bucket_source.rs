@@ -209,6 +209,12 @@ impl BucketSource {
             listing.add_entry(path, Some(version))
         };
         (self.visit_objects(change_list, add_object).await).with_context(describe_failure)?;
+        // A bucket has no absent prefix, so this is how a mistyped one appears.
+        ensure!(
+            count > 0 || change_list.is_some(),
+            "{} has no objects",
+            self.url
+        );
         let check_object = |path: CatalogPath, version: FileVersion| {
             count = count.wrapping_sub(1);
             match listing.find_version(&path) {

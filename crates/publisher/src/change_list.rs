@@ -52,10 +52,13 @@ fn visit_lines(content: &[u8], mut handle_line: impl FnMut(&[u8]) -> Result<()>)
         !matches!(content, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]),
         "line 1: the file is in UTF-16; save it as UTF-8"
     );
-    let separator = if content.contains(&0) { 0 } else { b'\n' };
+    let separator = [0, b'\n', b'\r']
+        .into_iter()
+        .find(|byte| content.contains(byte));
+    let separator = separator.unwrap_or(b'\n');
     let mut lines = content.split(|byte| *byte == separator).zip(1..).peekable();
     while let Some((mut line, number)) = lines.next() {
-        if separator == b'\n' {
+        if separator != 0 {
             line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
             line = line.strip_suffix(b"\r").unwrap_or(line);
             if line.trim_ascii().is_empty() || line == b"#" || line.starts_with(b"# ") {
@@ -105,7 +108,16 @@ impl ChangeList {
     }
 
     pub fn add_removed_paths(&mut self, content: &[u8]) -> Result<()> {
-        visit_lines(content, |line| self.add_removed_path(line))
+        let has_nul = content.contains(&0);
+        visit_lines(content, |line| {
+            // An absent path is only a warning, so a stray space would leave the file public.
+            ensure!(
+                has_nul || line.trim_ascii() == line,
+                "\"{}\" starts or ends with white space; delete that, or end each path with NUL",
+                Escaped(line)
+            );
+            self.add_removed_path(line)
+        })
     }
 
     /// Refuses any line that it does not know, since that may report a change or a failed transfer.
@@ -206,6 +218,7 @@ mod tests {
     fn saved_variants_give_the_same_list() {
         for content in [
             "a b\nd/#e\n",
+            "a b\rd/#e\r",
             "\u{feff}a b\r\n\r\n# comment\r\nd/#e",
             "./a b\n.\n/d//#e\na b\n",
             "/srv/mirror/a b\n/srv/mirror\n/srv/mirror/d/#e\n",
@@ -243,10 +256,11 @@ mod tests {
     #[test]
     fn ambiguous_lines_are_refused_with_their_number() {
         type Parser = fn(&mut ChangeList, &[u8]) -> Result<()>;
-        let cases: [(Parser, &[u8], &str); 6] = [
+        let cases: [(Parser, &[u8], &str); 7] = [
             (ChangeList::add_written_paths, b"a\n../b", "line 2"),
             (ChangeList::add_written_paths, b"\xff\xfea\0", "UTF-16"),
             (ChangeList::add_removed_paths, b"./", "whole directory"),
+            (ChangeList::add_removed_paths, b"a \n", "white space"),
             (
                 ChangeList::add_itemized_changes,
                 b"pool/a.deb",
