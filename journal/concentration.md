@@ -25,6 +25,10 @@ Release 0.2.0 had [concentration](origin-choice.md), and 0.3.0 removed it with i
   and lasting connections leave a hot origin by `DrainConnection` instead.
 - A review found three more: the process's CPU time includes bursts of reserve tags, so only its mean counts; budgets for each client prefix are per origin, so any refusal counts as full utilization;
   and tests that send a few requests "to every origin" would silently reach one, so test clusters set `concentrate_load = false` unless they test it.
+- **Equal weights within the window.** They balance short connections, but long-lived ones accumulate: the first of *n* origins reaches 0.4 (1 + ln *n*). 150 connections on three origins
+  with a limit of 100 gave 94, 40 and 16, unless a drain happened to close some. An origin's share did not help, because the rotation repeats a declined offer. An origin above 0.8 now
+  leaves the window while another in it has under half of its utilization, which is also the condition for a drain. A weight proportional to spare utilization was rejected on paper:
+  its loop gain exceeds 1 above a utilization of 0.5.
 
 ## Result
 

@@ -20,6 +20,8 @@ use crate::distance::MinRoundTrip;
 const INITIAL_SAMPLE_COUNT: usize = 4;
 /// Latencies that differ by less than this, plus an eighth, count as equal.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(10);
+/// An origin above this utilization leaves the window while another in it has under half of its load.
+const OVERLOAD_UTILIZATION: f64 = 0.8;
 /// Of a candidate's `deficit`, in connections.
 const MAX_DEFICIT: f64 = 2.0;
 
@@ -100,6 +102,17 @@ impl Candidate {
         Some(self.load.get_utilization()?.max(scale * tag_utilization))
     }
 
+    /// Whether the origin has less than half the utilization of `other`. The margin keeps load that
+    /// moves from `other` to this origin from moving back.
+    pub fn has_under_half_load_of(&self, other: &Self) -> bool {
+        (self.get_utilization().zip(other.get_utilization()))
+            .is_some_and(|(utilization, other_utilization)| utilization < other_utilization / 2.0)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        (self.load.get_utilization()).is_some_and(|utilization| utilization > OVERLOAD_UTILIZATION)
+    }
+
     /// Whether the origin is nearly full.
     pub fn is_full(&self) -> bool {
         self.is_at_connection_limit
@@ -170,9 +183,18 @@ fn offer_to_tier<Key: Copy>(tier: &mut [(Key, &mut Candidate)], is_surge: bool) 
         compute_window(candidates.clone().map(|candidate| {
             (candidate.get_utilization().filter(|_| is_concentrated)).unwrap_or(1.0)
         }));
-    let weights = Vec::from_iter(candidates.zip(window).map(|(candidate, part)| {
+    let parts = Vec::from_iter(candidates.zip(window));
+    let weights = Vec::from_iter(parts.iter().map(|(candidate, part)| {
+        // Long-lived connections accumulate on the first origins, which equal parts would fill.
+        let is_excluded = is_concentrated
+            && candidate.is_overloaded()
+            && (parts.iter())
+                .any(|(other, part)| *part > 0.0 && other.has_under_half_load_of(candidate));
         let demand = candidate.demand.filter(|_| has_demands);
-        part * demand.map_or(1.0, |demand| demand.get_weight())
+        match is_excluded {
+            true => 0.0,
+            false => part * demand.map_or(1.0, |demand| demand.get_weight()),
+        }
     }));
     let total_weight: f64 = weights.iter().sum();
     for ((_, candidate), weight) in tier.iter_mut().zip(weights) {
@@ -254,6 +276,33 @@ mod tests {
         let mut candidates = create_candidates(0.1);
         candidates[0].load.utilization = None;
         assert_eq!(count_choices(candidates), [100, 100, 100, 0]);
+    }
+
+    /// No connection ends or is drained, and each origin's limit is 100.
+    #[test]
+    fn long_lived_connections_fill_no_origin_while_others_have_capacity() {
+        for report_interval in [1, 5, 15] {
+            let mut candidates = ["a", "b", "c"].map(|name| {
+                let mut candidate = create_candidate(20, 255);
+                candidate.origin.name = name.into();
+                candidate
+            });
+            let mut counts = [0; 3];
+            for connection_index in 0..150 {
+                if connection_index % report_interval == 0 {
+                    for (candidate, count) in candidates.iter_mut().zip(counts) {
+                        let utilization = OriginLoad::encode_utilization(f64::from(count) / 100.0);
+                        candidate.load.utilization = Some(utilization);
+                    }
+                }
+                let candidates = candidates.iter_mut().enumerate().collect();
+                counts[choose_origin(candidates, false).unwrap()] += 1;
+            }
+            assert!(
+                counts.iter().all(|count| (10..88).contains(count)),
+                "{counts:?} with a report every {report_interval} connections"
+            );
+        }
     }
 
     #[test]

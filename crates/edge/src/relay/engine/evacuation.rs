@@ -89,9 +89,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         } else if self.is_evacuated(link) {
             return Some(1.0);
         }
-        let (utilization, latency) = (origin.get_utilization()?, origin.get_latency()?);
+        let latency = origin.get_latency()?;
         let has_room = |other: &Link| {
-            (other.candidate.get_utilization()).is_some_and(|other| other < utilization / 2.0)
+            other.candidate.has_under_half_load_of(origin)
                 && (other.candidate.get_latency())
                     .is_some_and(|other| is_equally_near(other, latency))
         };
