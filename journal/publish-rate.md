@@ -54,6 +54,10 @@ The commit merges its draft into the current tree, at a cost that follows the ch
 A draft that is rebuilt from a snapshot sees later holds and former contents. While overlapping drafts died at once that was harmless; now it would make replicas disagree on a `Stage`.
 So a batch is first checked against the later commits, and a commit ends the drafts that have changed its paths. `concurrent_commits_equal_their_serial_execution` checks both.
 
+`--if-generation` was checked by prefixes up to the base generation, but by footprints from there to the commit. So a publish at `/` that changed another path failed a conditional
+command or not, depending on its timing, and `two_publishers_keep_each_others_paths` saw a command confirmed one generation late. `Change::MarkConditional` keeps the rule of prefixes up to the commit.
+Applying it to commands without changes too reopened H84 and B54, so those still conflict only by their compared paths, as in 0.4.0.
+
 Conflicts and repeated commits had been decided from retained generations, which thinning removes. They use a log of 16,384 footprints, and beyond it the last number of each prefix.
 Moving the older half of too many prefixes to their parents was wrong: one top-level prefix became `/`, which overlaps everything. Only a crowded directory is merged.
 

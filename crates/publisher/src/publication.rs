@@ -351,8 +351,10 @@ impl Publication<'_> {
             records.extend(uncompared);
             newer_records.extend(compared);
         } else if self.options.if_generation.is_none() {
-            // `--if-generation` is a condition on the whole prefix, up to the commit.
             newer_records.extend(uncompared.chain(compared));
+        } else {
+            // `--if-generation` is a condition on the whole prefix, up to the commit.
+            newer_records.extend(self.request.prefix.clone().map(Change::MarkConditional));
         }
         if !newer_records.is_empty() && self.supports_archive_records().await? {
             records.extend(newer_records);

@@ -18,6 +18,7 @@ fn get_action_name(change: &Change) -> &'static str {
         Change::MarkPrivate(_) => "private",
         Change::MarkUncompared(_) => "uncompared",
         Change::MarkCompared(_) => "compared",
+        Change::MarkConditional(_) => "conditional",
         Change::NameArchive(_) | Change::SetArchive(_, true) => "archive",
         Change::SetArchive(_, false) => "merge",
         Change::AllowReplacement(_) => "replace",

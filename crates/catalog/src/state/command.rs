@@ -124,6 +124,9 @@ pub enum Change {
     NameArchive(CatalogPath),
     /// Makes this directory an archive, or returns its paths to the enclosing one.
     SetArchive(CatalogPath, bool),
+    /// Makes the publication, whose prefix this is, conflict with every commit after its base
+    /// generation that has an overlapping prefix and changes any path or hold.
+    MarkConditional(CatalogPath),
 }
 
 impl Change {
@@ -137,6 +140,7 @@ impl Change {
             | Self::MarkPrivate(path)
             | Self::MarkUncompared(path)
             | Self::MarkCompared(path)
+            | Self::MarkConditional(path)
             | Self::NameArchive(path)
             | Self::SetArchive(path, _)
             | Self::AllowReplacement(path) => Some(path),

@@ -256,7 +256,10 @@ impl Draft {
                 self.footprint.record_change(prefix);
                 (self.archive_changes.memberships).insert(prefix.clone(), *is_archive);
             }
-            Change::MarkPrivate(_) | Change::MarkUncompared(_) | Change::MarkCompared(_) => {}
+            Change::MarkPrivate(_)
+            | Change::MarkUncompared(_)
+            | Change::MarkCompared(_)
+            | Change::MarkConditional(_) => {}
             Change::SetTakenDown(blob, is_taken_down) => {
                 self.takedowns.insert(*blob, *is_taken_down);
             }
@@ -271,7 +274,10 @@ impl Draft {
         change: &Change,
         path_count: &mut u64,
     ) -> Result<Option<BlobRef>, Rejection> {
-        if let Change::MarkCompared(path) | Change::MarkUncompared(path) = change {
+        if let Change::MarkCompared(path)
+        | Change::MarkUncompared(path)
+        | Change::MarkConditional(path) = change
+        {
             self.mark_size += path.measure_memory();
             if self.mark_size <= MAX_FREE_MARK_SIZE {
                 return self.apply_change(change);

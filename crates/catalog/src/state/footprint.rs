@@ -30,6 +30,9 @@ pub(super) struct Footprint {
     /// It has compared whether some prefix is immutable, which is no comparison of the paths there.
     names_immutability: bool,
     changes_immutability: bool,
+    /// See [`Change::MarkConditional`]. Only a draft's value may be read, and a snapshot rebuilds that from its batches.
+    #[serde(skip)]
+    is_conditional: bool,
 }
 
 impl Footprint {
@@ -88,6 +91,7 @@ impl Footprint {
             {
                 self.uncompared.push(path.clone())
             }
+            Change::MarkConditional(_) => self.is_conditional = true,
             Change::SetImmutable(..) => self.names_immutability = true,
             _ => {}
         }
@@ -131,6 +135,7 @@ impl Footprint {
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.overlaps_prefix(other.prefix.as_ref())
             && (self.prefix.is_none()
+                || (self.is_conditional && !(other.changed.is_empty() && other.holds.is_empty()))
                 || self.depends_on_changes_of(other)
                 || self.has_compared(&other.changed)
                 || self.has_compared(&other.holds)

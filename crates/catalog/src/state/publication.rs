@@ -420,7 +420,12 @@ impl CatalogState {
                 description,
                 change_count: (publication.batches.iter().flat_map(|batch| batch.iter()))
                     .filter(|change| {
-                        !matches!(change, Change::MarkCompared(_) | Change::MarkUncompared(_))
+                        !matches!(
+                            change,
+                            Change::MarkCompared(_)
+                                | Change::MarkUncompared(_)
+                                | Change::MarkConditional(_)
+                        )
                     })
                     .count() as u64,
                 totals: self.get_totals(),

@@ -65,6 +65,37 @@ fn commands_conflict_only_if_one_changes_what_the_other_has_compared() {
     }
 }
 
+#[test]
+fn conditional_command_conflicts_with_every_change_whose_prefix_overlaps() {
+    for (other_prefix, other_text, is_conditional, is_conflict) in [
+        ("", "e/a=2", true, true),
+        ("", "e/a=2", false, false),
+        ("", "", true, false),
+        ("e", "e/a=2", true, false),
+    ] {
+        for reloads_snapshot in [true, false] {
+            let mut state = build_state(&["d/a=1 e/a=1"]);
+            let mut other_changes = parse_changes(other_text).to_vec();
+            other_changes.push(Change::MarkCompared(parse_path("e/a")));
+            let mut changes = parse_changes("d/a=2").to_vec();
+            changes.extend(is_conditional.then(|| Change::MarkConditional(parse_path("d"))));
+            let other_id = state.stage_scoped(Some(other_prefix), other_changes.into(), NOW);
+            let id = (state.stage_scoped(Some("d"), changes.into(), NOW)).unwrap();
+            state.apply(state.build_commit(other_id.unwrap())).unwrap();
+            if reloads_snapshot {
+                state = state.reload_snapshot();
+            }
+            let outcome = state.apply(state.build_commit(id));
+            assert_eq!(
+                matches!(outcome, Err(Rejection::Conflict { .. })),
+                is_conflict,
+                "prefix {other_prefix:?}, changes {other_text:?}, is_conditional {is_conditional}: {outcome:?}"
+            );
+            assert_eq!(outcome.is_ok(), !is_conflict);
+        }
+    }
+}
+
 /// W231.
 #[test]
 fn hold_conflicts_only_with_holds_its_own_entry_and_later_changes() {
