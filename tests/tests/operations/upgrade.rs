@@ -304,7 +304,15 @@ fn data_directories_and_credentials_of_the_second_release_open_whole() -> Result
         sum_metric("splitkey_consensus_in_read_group") == 4.0
     })?;
     assert_second_fixture_is_served(&cluster)?;
-    assert_eq!(sum_metric("splitkey_edge_fill_received_bytes_total"), 0.0);
+    // The fixture has takedowns, so the edge erases that release's pack, before or after these requests.
+    // Only that may cause a fill, and only of the packed bytes.
+    let filled_size = sum_metric("splitkey_edge_fill_received_bytes_total");
+    if filled_size != 0.0 {
+        const PACK_SIZE: f64 = 169_394.0;
+        assert!(filled_size < PACK_SIZE, "{filled_size} bytes were filled");
+        let pack_path = (cluster.edges[0].data_directory).join("cache/packs/00000001.pack");
+        wait_until("the pack is erased", || !pack_path.exists())?;
+    }
     assert_eq!(sum_metric("splitkey_origin_replication_bytes_total"), 0.0);
 
     let run_admin = |arguments| cluster.create_admin_command(arguments).run_checked();
