@@ -34,7 +34,8 @@ def test_inner_commands_expire_outer_history():
             commands = ["archives remove", "hold", "hold --release"] if is_scoped else ["remove"]
             for command in ["hold", "hold --release"] if IS_CONTROL else commands:
                 run_checked(cluster, command, PREFIX, config=config)
-        is_within_limit = lambda: len(get_history(cluster)["generations"]) <= 22
+        # The limit is for each archive: / has one generation, /pub two, and the job at most 20.
+        is_within_limit = lambda: len(get_history(cluster)["generations"]) <= 1 + 2 + 20
         require_condition(wait_until(is_within_limit, 30), "max_generations is not applied")
         result = cluster.run_command("rollback", target, "--prefix", "/pub", "--nested-archives", "keep")
         assert result.returncode == 0, result.output
