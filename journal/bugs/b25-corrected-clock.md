@@ -6,3 +6,5 @@
 - **Fix:** it reads on until the steady times agree too.
 - **Cost:** for 24 h after a backward step, a commit waits up to 1 s for a silent voter.
 - **Test:** `B25`.
+- **Its setup failed at times,** and timers aligned to Unix time were suspected. They were not the cause: openraft draws a follower's election timeout again only when it campaigns.
+  With correct clocks, 4 of 40 runs needed 9 to 20 restarts of the leader before the chosen origin won. `elect_leader` lets it campaign first, and needed at most 4.

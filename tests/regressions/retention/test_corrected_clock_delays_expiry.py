@@ -40,11 +40,7 @@ def test_corrected_clock_delays_expiry():
             cluster.wait_until_ready(node)
         with open(offset_path, "r+b") as file:
             file.write(RIGHT_OFFSET.to_bytes(8, sys.byteorder))
-        for _ in range(20):
-            if (leader := cluster.find_leader()) is not origin:
-                cluster.kill_node(leader)
-                cluster.start_node(leader)
-                cluster.wait_until_ready(leader)
+        cluster.elect_leader(origin)
         require_condition(cluster.find_leader() is origin, f"{origin['name']} leads")
 
         cluster.admin_config = cluster.create_admin_config([origin])

@@ -38,6 +38,24 @@ class ConsensusCluster(Cluster):
 
         return wait_until(find_once, timeout)
 
+    def elect_leader(self, origin):
+        """Replaces the leader of three voters by `origin`, which keeps running.
+
+        A follower of openraft draws a new election timeout only when it campaigns, so one with a long timeout can lose
+        every election. The third voter is therefore paused until `origin` has campaigned.
+        """
+        for _ in range(20):
+            wait_until(lambda: sorted(self.get_roles().values()) == ["leader", "voter", "voter"], 30)
+            if (leader := self.find_leader()) is origin:
+                return
+            (third_voter,) = (node for node in self.origins if node not in (origin, leader))
+            self.signal_node(third_voter, signal.SIGSTOP)
+            self.kill_node(leader)
+            time.sleep(1)
+            self.signal_node(third_voter, signal.SIGCONT)
+            self.start_node(leader)
+            self.wait_until_ready(leader)
+
     def signal_node(self, node, signal_number):
         for pid in self.list_pids(node):
             with contextlib.suppress(ProcessLookupError):
