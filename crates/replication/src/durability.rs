@@ -55,23 +55,33 @@ impl Replicator {
     /// Counts the copies of `blobs`, which must be retained. Those to upload are recorded as
     /// unconfirmed before this returns, so no later check relies on what a failed upload leaves.
     pub(super) async fn check_copies(&self, blobs: &[BlobRef]) -> Result<CopyCheck, RequestError> {
-        let (view, state) = (self.get_cluster_view(), self.get_applied_state());
-        let unstored;
-        let blobs = match state.get_store_phase() {
-            StorePhase::Local => blobs,
-            phase => {
-                unstored = self.select_unstored(state, blobs.into()).await?;
-                if phase == StorePhase::Bucket {
-                    return Ok(CopyCheck {
-                        blobs_to_upload: unstored,
-                    });
-                }
-                &unstored
+        let state = self.get_applied_state();
+        let phase = state.get_store_phase();
+        if phase == StorePhase::Local {
+            let blobs_to_upload = self.check_local_copies(blobs).await?;
+            return Ok(CopyCheck { blobs_to_upload });
+        }
+        // A move may end without a lifted blob, so only its copies at the move's target count.
+        let is_lifted = |blob: &BlobRef| state.get_lifted_blobs().contains(blob);
+        let (mut local_blobs, others): (Vec<_>, Vec<_>) = (blobs.iter().copied())
+            .partition(|blob| phase == StorePhase::MovingToLocal && is_lifted(blob));
+        let mut blobs_to_upload = Vec::new();
+        for blob in self.select_unstored(state.clone(), others).await? {
+            match phase == StorePhase::Bucket || is_lifted(&blob) {
+                true => blobs_to_upload.push(blob),
+                false => local_blobs.push(blob),
             }
-        };
+        }
+        blobs_to_upload.extend(self.check_local_copies(&local_blobs).await?);
+        Ok(CopyCheck { blobs_to_upload })
+    }
+
+    /// Returns those of `blobs` that need an upload, by the copies on the origins' disks.
+    async fn check_local_copies(&self, blobs: &[BlobRef]) -> Result<Vec<BlobRef>, RequestError> {
+        let view = self.get_cluster_view();
         let shortages = self.find_shortages(&view, blobs).await?;
         if shortages.is_empty() {
-            return Ok(CopyCheck::default());
+            return Ok(Vec::new());
         }
         let unwritable_voters = self.list_unwritable_voters(&view, &shortages).await;
         // Those attempts may have added copies, or found one corrupt.
@@ -99,11 +109,11 @@ impl Replicator {
         });
         let blobs_to_upload = judge_blobs.await;
         self.record_unconfirmed(&blobs_to_upload, &state).await?;
-        Ok(CopyCheck { blobs_to_upload })
+        Ok(blobs_to_upload)
     }
 
     /// Returns the counts of those of `blobs` that no majority has shown. Fails unless one has answered.
-    async fn find_shortages(
+    pub(super) async fn find_shortages(
         &self,
         view: &ClusterView,
         blobs: &[BlobRef],

@@ -84,6 +84,7 @@ pub(super) async fn confirm_periodically(replicator: Replicator) {
             blobs.clone(),
             state.get_takedown_version(),
             state.get_expiry_version(),
+            state.get_bucket().get_summary().phase_version,
             replicator.0.store.get_commit_count(),
         ));
         pause = SEARCH_PAUSE_FACTOR * started_at.elapsed();
@@ -96,7 +97,8 @@ pub(super) async fn confirm_periodically(replicator: Replicator) {
     }
 }
 
-/// Confirms those of `blobs` that this origin and a majority have, and removes the records of those that are not retained.
+/// Confirms those of `blobs` that this origin and a majority have, or the bucket if the site writes there, and
+/// removes the records of those that are not retained.
 async fn confirm_stored_blobs(
     replicator: &Replicator,
     mut blobs: Vec<BlobRef>,
@@ -104,10 +106,19 @@ async fn confirm_stored_blobs(
 ) -> Result<(), RequestError> {
     let (candidates, searched_state) = (FxHashSet::from_iter(blobs.clone()), state.clone());
     let started_at = Instant::now();
-    let search = replicator.run_blocking(move |_| select_retained(candidates, &searched_state));
+    let writes_to_bucket = state.get_store_phase().writes_to_bucket();
+    let search = replicator.run_blocking(move |_| {
+        let mut retained = select_retained(candidates, &searched_state);
+        let bucket = searched_state.get_bucket();
+        retained.retain(|blob| !(writes_to_bucket && bucket.has_intact_copy(*blob)));
+        retained
+    });
     let mut retained = search.await;
     let pause = SEARCH_PAUSE_FACTOR * started_at.elapsed();
     blobs.retain(|blob| !retained.contains(blob));
+    if writes_to_bucket {
+        retained.clear();
+    }
     for blob in replicator
         .find_missing(Vec::from_iter(retained.clone()))
         .await

@@ -218,23 +218,50 @@ impl Replicator {
         }
     }
 
+    /// Returns the lifted blobs that the bucket lacks, except those that no origin holds. A takedown
+    /// deletes a copy only after its last response, and only at the origins that run.
+    async fn list_held_lifted_blobs(
+        &self,
+        state: Arc<CatalogState>,
+    ) -> Result<FxHashSet<BlobRef>, RequestError> {
+        let search = self.run_blocking(move |_| {
+            let blobs = state.get_lifted_blobs().iter().copied();
+            Vec::from_iter(blobs.filter(|blob| !state.get_bucket().has_intact_copy(*blob)))
+        });
+        let blobs = search.await;
+        let mut held = FxHashSet::from_iter(blobs.iter().copied());
+        for count in self
+            .find_shortages(&self.get_cluster_view(), &blobs)
+            .await?
+        {
+            for blob in count.blobs.iter().filter(|blob| !count.has_holder(blob)) {
+                held.remove(blob);
+            }
+        }
+        Ok(held)
+    }
+
     /// Has `copy` move each retained blob that is not at the target, and returns their number.
     async fn move_blobs<Copy: Future<Output = anyhow::Result<()>>>(
         &self,
         state: Arc<CatalogState>,
         copy: impl Fn(Vec<BlobRef>) -> Copy,
     ) -> anyhow::Result<usize> {
+        let is_from_bucket = !state.get_store_phase().writes_to_bucket();
+        let held_lifted_blobs = match is_from_bucket {
+            true => FxHashSet::default(),
+            false => self.list_held_lifted_blobs(state.clone()).await?,
+        };
         let search = self.run_blocking(move |_| {
             let (mut blobs, mut seen) = (Vec::new(), FxHashSet::default());
-            let is_from_bucket = !state.get_store_phase().writes_to_bucket();
             state.visit_retained_blobs(&CatalogState::default(), |blob| {
                 let bucket = state.get_bucket();
                 let must_move = match is_from_bucket {
                     true => bucket.has_intact_copy(blob) || bucket.is_damaged(blob),
-                    // The origins have deleted a lifted blob, unless it has been uploaded again.
-                    false => {
-                        !bucket.has_intact_copy(blob) && !state.get_lifted_blobs().contains(&blob)
+                    false if state.get_lifted_blobs().contains(&blob) => {
+                        held_lifted_blobs.contains(&blob)
                     }
+                    false => !bucket.has_intact_copy(blob),
                 };
                 blobs.extend((must_move && seen.insert(blob)).then_some(blob));
             });
@@ -275,7 +302,8 @@ impl Replicator {
         outcome
     }
 
-    /// Every commit since the move began has put its own blobs at the target.
+    /// Every commit since the move began has put its own blobs at the target. A blob that is lifted after
+    /// this pass has read the state stays unconfirmed until it is at the target too.
     async fn run_move_pass(&self) -> anyhow::Result<()> {
         let state = Arc::new(CatalogState::clone(&*self.0.catalog.read_barrier().await?));
         let marker = state.get_bucket().get_summary().marker.unwrap_or_default();
