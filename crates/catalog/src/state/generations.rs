@@ -79,7 +79,7 @@ pub struct GenerationArchives {
     pub published: Option<CatalogPath>,
     /// Tells for each archive whether its version is retained.
     pub retention: BTreeMap<CatalogPath, bool>,
-    /// The archives whose own jobs have published since. A command's prefix can be wider than its
+    /// The archives that have had a command of their own since. A command's prefix can be wider than its
     /// archive, and its generation can have expired.
     pub published_later: BTreeSet<CatalogPath>,
 }
@@ -167,8 +167,12 @@ impl CatalogState {
             (!matches!(content, VersionContent::Absent))
                 .then(|| (archive.clone(), content.as_tree().is_some()))
         });
-        let named = (history.generations.iter_after(&number))
-            .filter_map(|(_, later)| later.published_archive.as_ref());
+        let named = history.versions.iter().filter_map(|(archive, versions)| {
+            let mut later = (versions.iter().rev()).take_while(|own| own.generation > number);
+            archive
+                .as_ref()
+                .filter(|_| later.any(|version| version.has_own_command))
+        });
         let begun = self.iter_archives().filter_map(|(archive, last_publish)| {
             (matches!(history.get_content(archive, number), VersionContent::Absent)
                 && last_publish.is_none_or(|publish| publish.prefix == *archive))

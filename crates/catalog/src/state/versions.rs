@@ -65,6 +65,9 @@ pub struct Version {
     pub generation: u64,
     pub committed_at: ElapsedTime,
     pub role: VersionRole,
+    /// A command for this archive has begun it, not one for an enclosing archive. A marker has this flag if
+    /// any version that it replaces had it.
+    pub(super) has_own_command: bool,
     pub(super) content: VersionContent,
 }
 
@@ -132,6 +135,7 @@ impl History {
         contents: impl IntoIterator<Item = (CatalogPath, VersionContent)>,
     ) -> Vec<CatalogPath> {
         let (number, committed_at) = (generation.summary.generation, generation.committed_at);
+        let own_archives = [owner.clone(), generation.get_prefix().cloned()];
         self.generations.insert(number, Arc::new(generation));
         let (mut started, mut changed) = (BTreeMap::new(), Vec::new());
         for (archive, content) in contents {
@@ -175,10 +179,12 @@ impl History {
                 .0 = VersionRole::Listed;
         }
         for (archive, (role, content)) in started {
+            let has_own_command = own_archives.contains(&archive);
             Arc::make_mut(self.versions.entry(archive).or_default()).push(Version {
                 generation: number,
                 committed_at,
                 role,
+                has_own_command,
                 content,
             });
         }
@@ -272,6 +278,7 @@ fn merge_unused_versions(
     }
     versions.dedup_by(|later, earlier| {
         let is_repeated = is_marker(later) && is_marker(earlier);
+        earlier.has_own_command |= is_repeated && later.has_own_command;
         if is_repeated && later.role == VersionRole::Expired {
             earlier.role = later.role;
         }
