@@ -6,5 +6,5 @@
   In 0.4.0 the next snapshot wrote everything again.
 - **Fix:** each commit checks that the path still leads to the same inode. A move to a new store encodes the pages that are in memory, and reads only the others.
   Maps stay linked to their first store, so that store now also reads from its replacement.
-- **Limit:** damage that no read or write meets stays unnoticed while its page is in memory. A sole origin loses that page at its next start.
+- **Limit:** damage that no read or write meets stayed unnoticed while its page was in memory, until [the scrub](l373-no-page-scrub.md) was added.
 - **Test:** `L240`, and two unit tests in `crates/pages`.

@@ -5,13 +5,14 @@
 
 use std::{
     cell::Cell,
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     sync::{
-        Weak,
+        Arc, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::PageHash;
@@ -42,6 +43,9 @@ pub(crate) trait CacheSlot: Send + Sync {
 
     /// Frees the page unless it was read since the previous call.
     fn evict_if_unused(&self);
+
+    /// Returns the page's record if the page is in memory.
+    fn encode_cached_page(&self) -> Option<Bytes>;
 }
 
 #[derive(Default)]
@@ -98,6 +102,22 @@ impl Cache {
             }
         }
         self.size.fetch_add(added_size, Relaxed);
+    }
+
+    /// Returns the records of those of `hashes` whose pages are in memory.
+    pub fn encode_cached_pages(&self, hashes: &[PageHash]) -> Vec<Bytes> {
+        let hashes = BTreeSet::from_iter(hashes);
+        let is_requested =
+            |slot: &Arc<dyn CacheSlot>| slot.get_hash().is_some_and(|hash| hashes.contains(&hash));
+        let ring = self.ring.lock();
+        let slots = Vec::from_iter(
+            ring.slots
+                .iter()
+                .filter_map(Weak::upgrade)
+                .filter(is_requested),
+        );
+        drop(ring);
+        Vec::from_iter(slots.iter().filter_map(|slot| slot.encode_cached_page()))
     }
 
     /// A slot that is being decoded is not listed, but the slot of its parent is.

@@ -16,6 +16,7 @@ mod link;
 mod local_cache;
 mod map;
 mod record;
+mod scrub;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -29,5 +30,6 @@ pub use interruption::{
 pub use local_cache::batch_lookups;
 pub use map::{Item, ItemPair, Iter, PageData, PagedMap};
 pub use record::PageHash;
+pub use scrub::PageScrub;
 pub use store::{PageStore, PinnedManifest, SavedManifest, StoreStatistics};
 pub use transfer::Export;

@@ -5,10 +5,11 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use bytes::Bytes;
 use parking_lot::RwLock;
 
 use crate::{
-    PageHash, PageStore, ReadError,
+    Export, PageHash, PageStore, ReadError,
     cache::CacheSlot,
     encoding::decode_record,
     interruption::load_or_unwind,
@@ -88,6 +89,17 @@ impl<K: PageData, V: PageData> CacheSlot for Slot<K, V> {
             store.cache.size.fetch_sub(size, Relaxed);
             drop(page);
         }
+    }
+
+    fn encode_cached_page(&self) -> Option<Bytes> {
+        // The manifest of a page is that page's record.
+        Some(
+            Export::new(self.get_cached_page()?)
+                .ok()?
+                .get_manifest()
+                .0
+                .clone(),
+        )
     }
 }
 

@@ -62,9 +62,10 @@ pub struct SavedManifest {
 }
 
 /// Keeps the pages of a manifest from collection.
+#[derive(Clone)]
 pub struct PinnedManifest {
     pub manifest: SavedManifest,
-    _roots: Vec<Link<(), ()>>,
+    pub(crate) roots: Vec<Link<(), ()>>,
 }
 
 pub struct PageStore {
@@ -74,7 +75,7 @@ pub struct PageStore {
     pub(crate) collector: Collector,
     buffer: Mutex<WriteBuffer>,
     /// The pages whose last read has failed.
-    unreadable: Mutex<BTreeSet<PageHash>>,
+    pub(crate) unreadable: Mutex<BTreeSet<PageHash>>,
     read_count: AtomicU64,
     /// Is asked for the pages that this store cannot read.
     replacement: OnceLock<Arc<PageStore>>,
@@ -147,10 +148,7 @@ impl PageStore {
         let roots = BTreeSet::from_iter(manifest.manifest.list_roots()?).into_iter();
         let roots = Vec::from_iter(roots.map(|hash| Link::from_hash(hash, self.clone())));
         self.cache.register_slots(roots.iter().map(Link::downgrade));
-        Ok(PinnedManifest {
-            manifest,
-            _roots: roots,
-        })
+        Ok(PinnedManifest { manifest, roots })
     }
 
     /// Fails if the database is older than `saved`. Reads no page. Blocks.
@@ -253,6 +251,11 @@ impl PageStore {
     /// For when no reader needs them any more. The next failed read lists a page again.
     pub fn forget_unreadable_pages(&self) {
         self.unreadable.lock().clear();
+    }
+
+    /// Returns, for [`Self::repair_pages`], the records of those of `hashes` whose pages are in memory.
+    pub fn encode_cached_pages(&self, hashes: &[PageHash]) -> Vec<Bytes> {
+        self.cache.encode_cached_pages(hashes)
     }
 
     /// Takes those of `records` that replace unreadable pages. They are readable even if the write

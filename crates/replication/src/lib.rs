@@ -17,6 +17,7 @@ mod free_space;
 mod inventory;
 mod metrics;
 mod packs;
+mod page_scrub;
 mod peer_api;
 mod peer_holds;
 mod peer_ranges;
@@ -67,7 +68,7 @@ pub struct PublishingConfig {
     /// scrub passes.
     #[serde(with = "humantime_serde")]
     pub audit_interval: Duration,
-    /// Bytes per second that scrubbing reads to find corrupt blobs. Zero disables scrubbing.
+    /// Bytes per second that scrubbing reads to find corrupt blobs, and again for the catalog's pages. Zero disables scrubbing.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub scrub_rate: ByteSize,
     /// Disk space that blobs leave free for the catalog, up to a tenth of the file system.

@@ -4,7 +4,7 @@ Trigger: a page that only an expired generation has is lost on every origin, bef
 that replaces it.
 H261: that origin copied a later state, but its index of published blobs kept comparing with the unreadable one. Until a
 restart, it left every fill and lease renewal of a newer blob unanswered, unless one of its own responses used that blob.
-H262: `unreadable_pages` counts that page until a restart.
+H262: `unreadable_pages` counted that page until a restart, instead of until the next scrub.
 """
 
 import contextlib
@@ -49,9 +49,10 @@ def is_filled(cluster, origin, content):
 
 
 @pytest.mark.bug("H261")
-@pytest.mark.bug("H262", "--metric", xfail=True, strict=False)
+@pytest.mark.bug("H262", "--metric")
 def test_origin_indexes_blobs_after_it_has_replaced_its_catalog():
-    with Cluster(origin_count=3, origin_settings=SETTINGS + RETENTION_SETTINGS) as cluster:
+    scrub_settings = ["publishing.audit_interval=1s"] * ("--metric" in ARGUMENTS)
+    with Cluster(origin_count=3, origin_settings=SETTINGS + RETENTION_SETTINGS + scrub_settings) as cluster:
         publish_catalog(cluster)
         origin = cluster.origins[2]
         # This also evicts the page.
@@ -69,4 +70,4 @@ def test_origin_indexes_blobs_after_it_has_replaced_its_catalog():
         cluster.publish_files({"large": content})
         assert measure_wait_time(lambda: is_filled(cluster, origin, content), 30) is not None
         if "--metric" in ARGUMENTS:
-            assert measure_wait_time(lambda: cluster.sum_metrics(origin, "unreadable_pages") == 0, 5) is not None
+            assert measure_wait_time(lambda: cluster.sum_metrics(origin, "unreadable_pages") == 0, 30) is not None

@@ -1,14 +1,16 @@
-//! Writes the catalog's new pages, repairs the unreadable ones from other origins, and collects the unused ones.
+//! Writes the catalog's new pages, finds the unreadable ones, repairs those from memory or from other origins,
+//! and collects the unused ones.
 
 use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use splitkey_link::{Endpoint, wait_for_tick};
-use splitkey_pages::{Export, PageHash, PageStore, catch_read_error};
+use splitkey_pages::{Export, PageHash, PageScrub, PageStore, catch_read_error};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
+    Catalog,
     errors::ProposeError,
     messages::Request,
     metrics::METRICS,
@@ -28,6 +30,10 @@ const MAX_REPAIRED_PAGE_COUNT: usize = 16;
 /// Checks after which a page that no peer has sent counts as unobtainable.
 const MAX_REPAIR_ATTEMPT_COUNT: usize = 3;
 
+const SCRUB_BATCH_LENGTH: usize = 32;
+/// The bytes that a page counts toward the scrub rate, since each one costs a seek.
+const PAGE_SCRUB_COST: usize = 64 << 10;
+
 /// A stopping runtime waits for its blocking tasks.
 struct CancelCollectionOnDrop(Option<Arc<PageStore>>);
 
@@ -43,6 +49,25 @@ async fn run_blocking<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'stati
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is stopping.
         Err(_) => std::future::pending().await,
+    }
+}
+
+impl Catalog {
+    /// Reads each page that a start would need from the disk, and has the damaged ones repaired.
+    /// `bytes_per_second` must not be 0.
+    pub async fn scrub_pages(&self, bytes_per_second: u64) {
+        let state = self.node.storage.state.clone();
+        let mut remaining = run_blocking(move || PageScrub::new(state.get_saved_manifest()?)).await;
+        while let Some(mut scrub) = remaining {
+            let page_count;
+            (page_count, remaining) = run_blocking(move || {
+                let page_count = scrub.verify_pages(SCRUB_BATCH_LENGTH);
+                (page_count, (page_count > 0).then_some(scrub))
+            })
+            .await;
+            let cost = (page_count * PAGE_SCRUB_COST) as f64;
+            sleep(Duration::from_secs_f64(cost / bytes_per_second as f64)).await;
+        }
     }
 }
 
@@ -149,6 +174,22 @@ impl Node {
         peers
     }
 
+    /// Returns the records of some of `hashes`, from `peer` or else from the cache of `store`.
+    async fn request_pages(
+        &self,
+        store: &Arc<PageStore>,
+        peer: Option<&Endpoint>,
+        hashes: Vec<PageHash>,
+    ) -> Vec<Bytes> {
+        let Some(peer) = peer else {
+            let store = store.clone();
+            return run_blocking(move || store.encode_cached_pages(&hashes)).await;
+        };
+        let request = Request::GetPages(hashes);
+        let reply = (self.transport).call::<Vec<Bytes>>(peer, &request, PAGE_REQUEST_TIMEOUT);
+        reply.await.unwrap_or_default()
+    }
+
     /// Returns the number of pages that remain unreadable. `repaired_count` is that of the current store.
     async fn repair_pages(&self, store: Arc<PageStore>, repaired_count: &mut usize) -> usize {
         let recheck_pages = || {
@@ -157,21 +198,16 @@ impl Node {
         };
         let (mut hashes, peers) = (recheck_pages().await, self.list_peers());
         let (mut is_malformed, initial_count) = (false, hashes.len());
-        for peer in peers {
+        // `None` is this origin's memory.
+        for peer in [None].into_iter().chain(peers.iter().map(Some)) {
             if hashes.is_empty() {
                 break;
             }
-            let request = Request::GetPages(hashes.clone());
-            let reply = (self.transport).call::<Vec<Bytes>>(&peer, &request, PAGE_REQUEST_TIMEOUT);
-            if let Ok(records) = reply.await
-                && !records.is_empty()
-            {
+            let records = self.request_pages(&store, peer, hashes.clone()).await;
+            if !records.is_empty() {
                 let (page_count, store) = (records.len(), store.clone());
-                tracing::warn!(
-                    page_count,
-                    source = peer.name,
-                    "repairing pages of the catalog"
-                );
+                let source = peer.map_or("memory", |peer| &peer.name);
+                tracing::warn!(page_count, source, "repairing pages of the catalog");
                 if let Err(error) = run_blocking(move || store.repair_pages(records)).await {
                     tracing::error!("cannot write repaired pages of the catalog: {error}");
                     is_malformed |= error.kind() == io::ErrorKind::InvalidData;
@@ -182,7 +218,9 @@ impl Node {
         let state = self.storage.state.clone();
         if Arc::ptr_eq(&store, &state.pages.get_current().store) {
             *repaired_count += initial_count.saturating_sub(hashes.len());
-            if is_malformed || *repaired_count >= MAX_REPAIRED_PAGE_COUNT {
+            // A sole origin could never fill a new store while a page is lost.
+            let can_fill_store = hashes.is_empty() || !self.is_only_member();
+            if is_malformed || (can_fill_store && *repaired_count >= MAX_REPAIRED_PAGE_COUNT) {
                 *repaired_count = 0;
                 run_blocking(move || state.pages.replace_damaged_store()).await;
             }

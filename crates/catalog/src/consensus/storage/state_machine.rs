@@ -262,6 +262,11 @@ impl StateStore {
         }
     }
 
+    /// Returns that of the snapshot file. Blocks.
+    pub fn get_saved_manifest(&self) -> Option<PinnedManifest> {
+        self.saved_manifests.lock().last().cloned()
+    }
+
     pub(super) fn has_saved_pages(&self) -> bool {
         !self.saved_manifests.lock().is_empty()
     }
