@@ -1,8 +1,9 @@
-"""PUB-24: the catalog, which every origin holds in memory, grows with each path that was ever removed.
+"""PUB-24: the catalog's memory grows with each path that was ever removed.
 
 Trigger: each publish replaces all files with as many of new names. Only one generation is retained.
-Expected: the catalog's size follows the number of live paths. Got: 24 bytes more for each removed path.
-The size is that of the origin's snapshot, because its resident memory varies by more than the growth.
+Expected: the catalog's memory follows the number of live paths and the cache's size. Bug: 24 bytes more for each removed path.
+The size is that of the snapshot, which stays in memory, plus that of the cached pages, because the origin's resident
+memory varies by more than the growth.
 --control alternates between two sets of names.
 """
 
@@ -15,12 +16,18 @@ from regressions.support.cluster import Cluster
 from regressions.support.commands import run_checked
 
 ROUND_COUNT, PATH_COUNT, MAX_BYTES_PER_PATH = 80, 2000, 8
+SETTINGS = [
+    "publishing.retained_generations=1",
+    "publishing.minimum_retention=0s",
+    "consensus.catalog_cache_size=512KiB",
+]
 
 
 @pytest.mark.bug("X22")
 def test_removed_paths_grow_catalog():
-    with Cluster(origin_settings=["publishing.retained_generations=1", "publishing.minimum_retention=0s"]) as cluster:
-        snapshot_path, sizes = Path(cluster.origins[0]["data_directory"]) / "catalog/snapshot", []
+    with Cluster(origin_settings=SETTINGS) as cluster:
+        [origin] = cluster.origins
+        snapshot_path, sizes, snapshots = Path(origin["data_directory"]) / "catalog/snapshot", [], []
         source_directory = cluster.directory / "source"
         package_directory = source_directory / "initial"
         package_directory.mkdir(parents=True)
@@ -32,11 +39,13 @@ def test_removed_paths_grow_catalog():
             run_checked(
                 cluster, "publish", source_directory, "--prefix", "/debian", "--delete", "--max-delete", PATH_COUNT
             )
-            sizes.append(snapshot_path.stat().st_size if snapshot_path.exists() else 0)
-    log_line(f"snapshot sizes: {sizes}")
+            snapshots.append(snapshot_path.read_bytes() if snapshot_path.exists() else b"")
+            sizes.append(len(snapshots[-1]) + cluster.sum_metrics(origin, "page_cache_bytes"))
+    log_line(f"sizes: {sizes}")
     earlier_size, later_size = max(sizes[: ROUND_COUNT // 2]), max(sizes[ROUND_COUNT // 2 :])
-    require_condition(earlier_size > sizes[0], f"the origin wrote no snapshot in {ROUND_COUNT // 2} publishes")
+    for half in (snapshots[: ROUND_COUNT // 2], snapshots[ROUND_COUNT // 2 :]):
+        require_condition(half[0] != half[-1], f"the origin wrote no snapshot in {len(half)} publishes")
     bytes_per_path = (later_size - earlier_size) / (ROUND_COUNT // 2 * PATH_COUNT)
     assert bytes_per_path < MAX_BYTES_PER_PATH, (
-        f"the snapshot grew from {earlier_size} to {later_size} bytes, {bytes_per_path:.1f} for each removed path"
+        f"the catalog's memory grew from {earlier_size} to {later_size} bytes, {bytes_per_path:.1f} for each removed path"
     )

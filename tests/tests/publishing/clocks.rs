@@ -205,3 +205,26 @@ fn burst_keeps_dates_within_an_hour_and_no_validator_matches_other_content() -> 
     );
     Ok(())
 }
+
+#[test]
+fn concurrent_publishers_keep_dates_within_an_hour_of_the_clock() -> Result<()> {
+    let cluster = Cluster::start(1, 1)?;
+    let source = Source::create(&cluster, &[("file", "1")])?;
+    // Stands for a burst of 3,600 publishes.
+    publish_ahead(&cluster, &source, "--prefix first", "+3599")?;
+    let check_lead = |date: SystemTime| {
+        let lead = date.duration_since(SystemTime::now())?;
+        anyhow::ensure!(lead <= Duration::from_secs(3600), "the lead is {lead:?}");
+        Ok(())
+    };
+    let publish_and_check_lead = |index| {
+        source.publish(&format!("--prefix archive-{index}"))?;
+        parse_date(&cluster.get(0, "/")?)?.map_or(Ok(()), check_lead)
+    };
+    thread::scope(|scope| {
+        let publishers =
+            Vec::from_iter((0..10).map(|index| scope.spawn(move || publish_and_check_lead(index))));
+        (publishers.into_iter()).try_for_each(|publisher| publisher.join().unwrap())
+    })?;
+    check_lead(wait_for_date(&cluster, "/")?)
+}
