@@ -146,6 +146,10 @@ impl Node {
             if attempt_count >= MAX_REPAIR_ATTEMPT_COUNT {
                 attempt_count = 0;
                 self.replace_unreadable_state().await;
+                // Without a peer's state, an idle origin would not fill the new store before its next start.
+                if state.pages.is_replacing() {
+                    let _ = state.try_save_state().await;
+                }
             }
         }
     }

@@ -253,13 +253,19 @@ impl StateStore {
     /// Writes the snapshot file, and returns its state. Repeats a failed write.
     pub async fn save_state(self: &Arc<Self>) -> io::Result<Arc<Applied>> {
         loop {
-            let store = self.clone();
-            match spawn_blocking(move || store.save_snapshot()).await? {
-                Ok(applied) => return Ok(applied),
-                Err(error) => self.directory.report_write_error(SNAPSHOT_FILE, &error),
+            if let Some(applied) = self.try_save_state().await? {
+                return Ok(applied);
             }
             tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
         }
+    }
+
+    /// One attempt of [`Self::save_state`]. Reports a failed write, and then returns `None`.
+    pub async fn try_save_state(self: &Arc<Self>) -> io::Result<Option<Arc<Applied>>> {
+        let store = self.clone();
+        let result = spawn_blocking(move || store.save_snapshot()).await?;
+        let report_error = |error| self.directory.report_write_error(SNAPSHOT_FILE, &error);
+        Ok(result.map_err(report_error).ok())
     }
 
     /// Returns that of the snapshot file. Blocks.
