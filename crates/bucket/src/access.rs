@@ -32,6 +32,11 @@ impl FromStr for BucketUrl {
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let rest = (text.strip_prefix("s3://")).context("expected s3://BUCKET/PREFIX")?;
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        // The next message quotes the name.
+        ensure!(
+            !bucket.contains([':', '@']),
+            "the URL must have no credentials and no port; expected s3://BUCKET/PREFIX"
+        );
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
         ensure!(
             (3..=255).contains(&bucket.len()) && bucket.bytes().all(is_allowed),
