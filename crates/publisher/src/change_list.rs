@@ -38,6 +38,8 @@ pub struct ChangeList {
     roots: Vec<CatalogPath>,
     pub(super) written: BTreeSet<CatalogPath>,
     pub(super) removed: BTreeSet<CatalogPath>,
+    /// The part of `written` that rsync has listed as new, which it does before the transfer.
+    pub(super) created: BTreeSet<CatalogPath>,
     /// The part of `written` whose permissions rsync has changed.
     pub(super) directories_with_new_mode: BTreeSet<CatalogPath>,
     /// The part of `written` that existed before rsync changed its content or its permissions.
@@ -138,6 +140,7 @@ impl ChangeList {
                     (b"<" | b">", b"f") if !is_new => self.updated_files.insert(path.clone()),
                     _ => false,
                 };
+                self.created.extend(is_new.then(|| path.clone()));
                 self.insert_written_path(path);
                 Ok(())
             } else if line.is_empty() || RSYNC_MESSAGE.is_match(line) {
@@ -194,6 +197,11 @@ impl ChangeList {
 
     pub(super) fn iter_relative_written_paths(&self) -> impl Iterator<Item = &[u8]> {
         (self.written.iter()).filter_map(|path| self.prefix.strip_from(path.as_bytes()))
+    }
+
+    /// Tells whether `path` is written, or leads to a written path.
+    pub(super) fn is_written(&self, path: &CatalogPath) -> bool {
+        self.written.contains(path) || self.names.contains_key(path)
     }
 
     pub(super) fn is_removed(&self, path: &CatalogPath) -> bool {

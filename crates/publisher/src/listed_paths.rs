@@ -2,10 +2,10 @@
 
 use std::collections::{HashMap, HashSet};
 
-use splitkey_catalog::state::{CatalogPath, Content};
+use splitkey_catalog::state::{CatalogPath, Change, Content};
 
 use super::{
-    ChangeList, Planner, PublishError, Result, Scanner,
+    ChangeList, Plan, Planner, PublishError, Result, Scanner,
     planner::PathEntry,
     skipped::{SkipReason, report_paths},
     source::{Difference, SourceDirectory},
@@ -36,12 +36,15 @@ impl Planner<'_> {
                     .iter_ancestors()
                     .any(|parent| skipped.contains(&parent))
         };
-        let mut absent = list
-            .written
-            .iter()
-            .filter(|path| !found.contains_key(*path));
-        if let Some(path) = absent.find(|path| !is_skipped(path) && !list.is_removed(path)) {
-            return Err(PublishError::InvalidRequest(format!(
+        let mut absent = (list.written.iter()).filter(|path| {
+            !found.contains_key(*path) && !is_skipped(path) && !list.is_removed(path)
+        });
+        if let Some(path) = absent.clone().next() {
+            let create_error = match absent.all(|path| list.created.contains(path)) {
+                true => PublishError::AbsentNewFiles,
+                false => PublishError::InvalidRequest,
+            };
+            return Err(create_error(format!(
                 "the list has a file for {path}, but {:?} lacks it; nothing was changed. Listed paths \
                  are relative to that directory, and do not lead through symlinks",
                 directories[0].disk_path
@@ -71,6 +74,20 @@ impl Planner<'_> {
                 && !(path.iter_ancestors()).any(|parent| found.get(&parent) == Some(&true))
         });
         Ok(removed)
+    }
+}
+
+impl ChangeList {
+    /// Returns a path that `plan` changes in a way that this list does not name.
+    pub fn find_unlisted_change<'a>(&self, plan: &'a Plan) -> Option<&'a CatalogPath> {
+        let unlisted = plan.changes.iter().filter(|change| match change {
+            Change::Put(path, _) | Change::PutFile(path, ..) => !self.is_written(path),
+            Change::Remove(path) => !self.is_removed(path),
+            _ => false,
+        });
+        let mut expiring = plan.expiring.iter().map(|(path, _)| path);
+        (unlisted.filter_map(Change::get_path).next())
+            .or_else(|| expiring.find(|path| !self.is_removed(path)))
     }
 }
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -76,11 +77,26 @@ def test_write_in_place_applies_to_every_hard_link(cluster):
         assert [get_response(cluster, path)[2] for path in ("/a/file", "/b/file")] == [content] * 2
 
 
-@pytest.mark.bug("B231", xfail=True)
+@pytest.mark.bug("B231")
 def test_list_of_an_interrupted_transfer_can_be_published(cluster):
     """rsync lists a file before its transfer. If that is interrupted and upstream removes it, no later line does."""
     mirror, changes = cluster.directory / "mirror", cluster.directory / "changes"
-    write_files(mirror, {"index": b"1"})
-    changes.write_text(">f+++++++++ interrupted\n" * (not IS_CONTROL) + ">f+++++++++ index\n")
-    result = cluster.run_command("publish", mirror, "--itemized-from", changes)
+    cluster.publish_files({"pool/kept": b"0", "old": b"0"}, "--prefix", "/mirror")
+    changes.write_text(">f+++++++++ pool/interrupted\n" * (not IS_CONTROL) + ">f+++++++++ index\n*deleting   old\n")
+
+    def publish_list(files):
+        shutil.rmtree(mirror, ignore_errors=True)
+        mirror.mkdir()
+        write_files(mirror, files)
+        return cluster.run_command("publish", mirror, "--prefix", "/mirror", "--itemized-from", changes)
+
+    # A lost mount, a lost inner mount, and two other mirrors.
+    wrong_sources = [{}, {"index": b"1"}, {"index": b"1", "pool/kept": b"other"}]
+    wrong_sources.append({"index": b"1", "pool/kept": b"0", "pool/other": b"0"})
+    for files in [] if IS_CONTROL else wrong_sources:
+        result = publish_list(files)
+        assert result.returncode == 1 and "lacks it" in result.output, result.output
+        assert list_file_paths(cluster) == {"/mirror/pool/kept", "/mirror/old"}
+    result = publish_list({"index": b"1", "pool/kept": b"0"})
     assert result.returncode == 0, result.output
+    assert list_file_paths(cluster) == {"/mirror/pool/kept", "/mirror/index"}

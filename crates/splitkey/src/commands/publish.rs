@@ -187,6 +187,8 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     };
     let deletion = arguments.get_deletion(has_list);
     let mut mount_points = MountPoints::open(&std::path::absolute(directory)?, prefix);
+    // A list names each removal, so no missing mount can cause one.
+    let max_delete = arguments.max_delete.or(has_list.then_some(u64::MAX));
     let mut hashers = HashMap::new();
     let build_plan = async |planner: Planner<'_>| {
         planner.check_mutable_paths(mutable, immutable).await?;
@@ -196,59 +198,81 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             Some(list) if bucket.is_none() => Some(planner.add_implied_paths(list, &root).await?),
             list => list.clone(),
         };
-        let open_source = async {
-            anyhow::Ok(match &bucket {
-                Some(bucket) => {
-                    let listing = bucket.list_objects(change_list.as_ref()).await?;
-                    (SourceTree::Bucket(bucket.clone(), listing), None)
-                }
-                None => {
-                    let mapper =
-                        SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)?;
-                    (SourceTree::open_directory(&root)?, Some(mapper))
-                }
-            })
-        };
-        let (tree, symlink_mapper) = open_source.await.map_err(PublishError::Local)?;
-        let scanner = Scanner {
-            root: &root,
-            tree,
-            prefix,
-            exclusions: &exclusions,
-            included_secrets: &included_secrets,
-            symlink_mapper: symlink_mapper.as_ref(),
-            includes_private: arguments.include_private,
-            change_list: change_list.as_ref(),
-        };
-        let hasher = (hashers.entry(root.clone())).or_insert_with(|| match has_list {
-            true => Hasher::without_cache_file(),
-            false => Hasher::open(&root, arguments.checksum),
-        });
-        let comparison =
-            (planner.compare_source(&scanner, hasher, !arguments.commit.dry_run)).await?;
-        let directories = &comparison.directories;
-        if deletion != Deletion::Never
-            && !has_list
-            && !directories.iter().any(|directory| directory.has_files())
-        {
-            return Err(PublishError::InvalidRequest(format!(
-                "{directory:?} is empty (it has no files to publish), so --delete would remove \
+        let mut plan_source = async |change_list: Option<&ChangeList>| {
+            let has_list = change_list.is_some();
+            let open_source = async {
+                anyhow::Ok(match &bucket {
+                    Some(bucket) => {
+                        let listing = bucket.list_objects(change_list).await?;
+                        (SourceTree::Bucket(bucket.clone(), listing), None)
+                    }
+                    None => {
+                        let mapper =
+                            SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)?;
+                        (SourceTree::open_directory(&root)?, Some(mapper))
+                    }
+                })
+            };
+            let (tree, symlink_mapper) = open_source.await.map_err(PublishError::Local)?;
+            let scanner = Scanner {
+                root: &root,
+                tree,
+                prefix,
+                exclusions: &exclusions,
+                included_secrets: &included_secrets,
+                symlink_mapper: symlink_mapper.as_ref(),
+                includes_private: arguments.include_private,
+                change_list,
+            };
+            let hasher =
+                (hashers.entry((root.clone(), has_list))).or_insert_with(|| match has_list {
+                    true => Hasher::without_cache_file(),
+                    false => Hasher::open(&root, arguments.checksum),
+                });
+            let comparison =
+                (planner.compare_source(&scanner, hasher, !arguments.commit.dry_run)).await?;
+            let directories = &comparison.directories;
+            if deletion != Deletion::Never
+                && !has_list
+                && !directories.iter().any(|directory| directory.has_files())
+            {
+                return Err(PublishError::InvalidRequest(format!(
+                    "{directory:?} is empty (it has no files to publish), so --delete would remove \
                  everything below {prefix}; use `splitkey remove` if that is intended"
-            )));
-        }
-        let limit = DeletionLimit {
-            // A list names each removal, so no missing mount can cause one.
-            max_file_count: arguments.max_delete.or(has_list.then_some(u64::MAX)),
-            lost_mount_points: mount_points.record_scan(directories),
+                )));
+            }
+            let limit = DeletionLimit {
+                max_file_count: max_delete,
+                lost_mount_points: mount_points.record_scan(directories),
+            };
+            let plan = (planner.plan_publish(&comparison, &scanner, deletion, &limit)).await?;
+            if let Some(mapper) = &symlink_mapper {
+                mapper.report_aliased_targets(prefix, &plan.changes);
+            }
+            // --max-delete confirms that a mount is gone.
+            if arguments.max_delete.is_none() {
+                mount_points.retain_overlapping(&plan.kept_paths);
+            }
+            Ok(plan)
         };
-        let mut plan = (planner.plan_publish(&comparison, &scanner, deletion, &limit)).await?;
-        if let Some(mapper) = &symlink_mapper {
-            mapper.report_aliased_targets(prefix, &plan.changes);
-        }
-        // --max-delete confirms that a mount is gone.
-        if arguments.max_delete.is_none() {
-            mount_points.retain_overlapping(&plan.kept_paths);
-        }
+        let mut plan = match (plan_source(change_list.as_ref()).await, &change_list) {
+            // An interrupted rsync explains that only if the directory equals the site in all unlisted paths.
+            (Err(PublishError::AbsentNewFiles(cause)), Some(list)) => {
+                let plan = plan_source(None).await.map_err(|error| match error {
+                    PublishError::InvalidRequest(_) | PublishError::ExcessiveDeletion(_) => {
+                        PublishError::InvalidRequest(cause.clone())
+                    }
+                    error => error,
+                })?;
+                if let Some(path) = list.find_unlisted_change(&plan) {
+                    return Err(PublishError::InvalidRequest(format!(
+                        "{cause}. The directory also differs from the site at {path}, which is not listed"
+                    )));
+                }
+                plan
+            }
+            (result, _) => result?,
+        };
         let affected_prefix = (planner.find_affected_prefix(prefix, mutable, immutable)).await?;
         let create_changes = |paths: &[CatalogPath], is_immutable| {
             let paths = paths.iter().filter(|path| affected_prefix.contains(path));
