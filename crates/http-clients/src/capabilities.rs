@@ -63,6 +63,10 @@ bitflags::bitflags! {
         const FAILS_AFTER_CLOSE = 1 << 25;
         /// It stops pipelining for its whole run if a server closes a connection early.
         const NEEDS_PERSISTENT_CONNECTION = 1 << 26;
+        /// It fails a complete response if it reads an EOF without close_notify before it has processed it.
+        const FAILS_AT_EARLY_EOF = 1 << 27;
+        /// It repeats a request whose response is cut only at another mirror.
+        const FAILS_AFTER_CUT = 1 << 28;
     }
 }
 

@@ -53,6 +53,8 @@ pub const RELEASE_PING_FLAGS: u64 = 1 << 63 | 1 << 62 | 1 << 59;
 pub const PADDING_PING_FLAG: u64 = 1 << 61;
 /// Set in the value of a `Ping` to ask for `PackedLiteral` frames.
 pub const PACKING_PING_FLAG: u64 = 1 << 60;
+/// Set in the value of a `Ping` to ask for open descriptors and `DelayShutdown` frames.
+pub const OPEN_DESCRIPTOR_PING_FLAG: u64 = 1 << 58;
 
 /// Whether a `Ping` with `value` is from a release before 0.4.0, which sets only some of
 /// [`RELEASE_PING_FLAGS`].
@@ -291,12 +293,17 @@ pub enum OriginFrame<'a> {
     },
     /// Link frame: a response with all of this blob has started, so the edge may start its fill.
     FillHint(BlobRef),
-    /// The connection's later records, close_notify included, are those of descriptor
-    /// `id` from index 0.
+    /// The connection's next records are those of descriptor `id` from index 0.
     Descriptor {
         id: DescriptorId,
         record_count: u64,
+        /// The last record is close_notify. Otherwise the descriptor is open: it ends with a response,
+        /// and only this origin has later records. That needs a `Ping` with [`OPEN_DESCRIPTOR_PING_FLAG`].
+        is_final: bool,
     },
+    /// The client fails a complete response if it reads an EOF without close_notify along with it. Only
+    /// after a `Ping` with [`OPEN_DESCRIPTOR_PING_FLAG`].
+    DelayShutdown,
     /// Accepts an `Attach`, and precedes its records.
     Attached,
     /// Link frame.
@@ -481,11 +488,16 @@ impl<'a> OriginFrame<'a> {
                     payload.put_u8(demand.is_catching_up.into());
                     0x8a
                 }
-                Self::Descriptor { id, record_count } => {
+                Self::Descriptor {
+                    id,
+                    record_count,
+                    is_final,
+                } => {
                     payload.put_slice(&id.0);
                     payload.put_u64(record_count);
-                    0x8b
+                    if is_final { 0x8b } else { 0x8e }
                 }
+                Self::DelayShutdown => 0x8f,
                 Self::Attached => 0x8c,
                 Self::HostExpiry(entries) => {
                     payload.put_slice(entries);
@@ -581,10 +593,12 @@ impl<'a> OriginFrame<'a> {
                     capacity: payload.try_get_u64()?,
                     is_catching_up: payload.try_get_u8()? != 0,
                 }),
-                0x8b => Self::Descriptor {
+                0x8b | 0x8e => Self::Descriptor {
                     id: DescriptorId(*take_array(payload)?),
                     record_count: payload.try_get_u64()?,
+                    is_final: kind == 0x8b,
                 },
+                0x8f => Self::DelayShutdown,
                 0x8c => Self::Attached,
                 0x95 => Self::HostExpiry(std::mem::take(payload)),
                 0x8d => Self::ReadTime(ReadTime {

@@ -3,8 +3,8 @@
 //! A sequence number moves from the [`RecordTagger`], optionally through a [`Reservation`], into a
 //! [`SequenceSlot`], which [`TagBatch::push`] consumes. None of these types can be cloned or rewound.
 //!
-//! The exception is a [`SealedTagger`], which consumes the tagger. It can tag a fixed range of sequence
-//! numbers repeatedly, so its owner, a descriptor, fixes their plaintext.
+//! The exception is a [`SealedTagger`]. It can tag a fixed range of sequence numbers repeatedly, so its
+//! owner, a descriptor, fixes their plaintext.
 
 use std::{ops::Range, sync::Arc};
 
@@ -65,19 +65,26 @@ impl RecordTagger {
     /// }
     /// ```
     pub fn seal(self, record_count: u64) -> SealedTagger {
+        self.share(record_count, record_count)
+    }
+
+    /// Copies `record_count` sequence numbers, which start with the last `reserved_count` that were
+    /// reserved. The caller must already have fixed their plaintext for this tagger.
+    pub fn share(&self, reserved_count: u64, record_count: u64) -> SealedTagger {
         assert!(
-            record_count < self.next_sequence,
-            "record_count {record_count} exceeds the reserved sequence numbers"
+            reserved_count < self.next_sequence,
+            "reserved_count {reserved_count} exceeds the reserved sequence numbers"
         );
+        let start = self.next_sequence - reserved_count;
         SealedTagger {
             algorithm: self.algorithm(),
-            key_bytes: self.key_bytes,
-            sequences: self.next_sequence - record_count..self.next_sequence,
+            key_bytes: self.key_bytes.clone(),
+            sequences: start..start + record_count,
         }
     }
 }
 
-/// A connection's MAC key with its last sequence numbers.
+/// A connection's MAC key with a fixed range of its sequence numbers.
 ///
 /// ```compile_fail
 /// fn print_tagger(tagger: splitkey_record::SealedTagger) { println!("{tagger:?}"); }

@@ -247,6 +247,21 @@ impl TagHandle {
         Some(table.add_descriptor(stream.seal(summary)?, now))
     }
 
+    /// Copies the next `length` bytes that the stream emits into an open descriptor. Returns `None` unless
+    /// they are whole outputs with content of exactly one blob, and the edge's share of the table has room.
+    pub fn share_output(
+        &mut self,
+        id: StreamId,
+        summary: ResponseSummary,
+        length: u64,
+        now: Instant,
+    ) -> Option<DescriptorUse> {
+        let table = self.tagging.get_descriptors();
+        let stream =
+            find_stream(&mut self.links, id).filter(|_| table.has_room(&summary.edge_name))?;
+        Some(table.add_descriptor(stream.share(summary, length)?, now))
+    }
+
     /// Opens a stream of the records that `request` asks for, or returns `None` if its `record_index`
     /// is out of range. The stream's credits include its `queued_length`.
     pub fn attach_stream(

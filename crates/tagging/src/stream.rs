@@ -205,38 +205,54 @@ impl Stream {
 
     /// See [`super::TagHandle::seal_stream`]. The stream continues with the same records.
     pub fn seal(&mut self, summary: ResponseSummary) -> Option<Descriptor> {
-        let (blob, parts) = self.list_unemitted_parts()?;
-        let reserved_count = match &self.state {
-            State::Scheduled(scheduled) => count_records(scheduled.unemitted.clone()),
-            State::Inline(_) | State::Loading => 0,
-            State::Failed => return None,
-        };
+        if !matches!(self.outputs.back()?, Output::Literal(ContentType::Alert, alert) if alert == CLOSE_NOTIFY)
+        {
+            return None;
+        }
+        let length = self.queued_length - self.position - CLOSE_NOTIFY.len() as u64;
+        let (blob, parts, reserved_count) = self.list_unemitted_parts(length)?;
         let SequenceSource::Open(tagger) = &mut self.sequences else {
             return None;
         };
-        let record_count = count_all_records(&parts);
+        let record_count = count_all_records(&parts, true);
         let rest = SequenceSource::Sealed(tagger.reserve(record_count - reserved_count));
         match std::mem::replace(&mut self.sequences, rest) {
             SequenceSource::Open(tagger) => {
-                Descriptor::new(summary, tagger.seal(record_count), blob, parts)
+                Descriptor::new(summary, tagger.seal(record_count), blob, parts, true)
             }
             SequenceSource::Sealed(_) => None,
         }
     }
 
-    /// Returns `None` unless they name exactly one blob and close_notify follows them.
-    fn list_unemitted_parts(&self) -> Option<(BlobRef, Vec<Part>)> {
+    /// See [`super::TagHandle::share_output`]. Queued output is never changed or removed except by its
+    /// emission, so the stream gives these sequence numbers the same plaintext, or none.
+    pub fn share(&self, summary: ResponseSummary, length: u64) -> Option<Descriptor> {
+        let SequenceSource::Open(tagger) = &self.sequences else {
+            return None;
+        };
+        let (blob, parts, reserved_count) = self.list_unemitted_parts(length)?;
+        let tagger = tagger.share(reserved_count, count_all_records(&parts, false));
+        Descriptor::new(summary, tagger, blob, parts, false)
+    }
+
+    /// Lists the next `length` bytes, and counts their records that have a sequence number. Returns `None`
+    /// unless they are whole outputs of application data that name exactly one blob.
+    fn list_unemitted_parts(&self, mut length: u64) -> Option<(BlobRef, Vec<Part>, u64)> {
+        let (mut blob, mut parts, mut reserved_count) = (None, Vec::new(), 0);
+        match &self.state {
+            State::Scheduled(scheduled) => {
+                let range = scheduled.unemitted.clone();
+                length = length.checked_sub(range.end - range.start)?;
+                (blob, reserved_count) = (Some(scheduled.blob), count_records(range.clone()));
+                parts.push(Part::Content(range));
+            }
+            State::Inline(_) | State::Loading => {}
+            State::Failed => return None,
+        }
         let mut outputs = self.outputs.iter();
-        match outputs.next_back()? {
-            Output::Literal(ContentType::Alert, alert) if alert == CLOSE_NOTIFY => {}
-            _ => return None,
-        }
-        let (mut blob, mut parts) = (None, Vec::with_capacity(self.outputs.len()));
-        if let State::Scheduled(scheduled) = &self.state {
-            blob = Some(scheduled.blob);
-            parts.push(Part::Content(scheduled.unemitted.clone()));
-        }
-        for output in outputs {
+        while length > 0 {
+            let output = outputs.next()?;
+            length = length.checked_sub(output.get_length())?;
             match output {
                 Output::Literal(ContentType::ApplicationData, plaintext) => {
                     parts.push(Part::Literal(plaintext[..].into()));
@@ -255,7 +271,7 @@ impl Stream {
                 Output::Literal(ContentType::Alert, _) | Output::Blob { .. } => return None,
             }
         }
-        Some((blob?, parts))
+        Some((blob?, parts, reserved_count))
     }
 
     pub fn is_idle(&self) -> bool {

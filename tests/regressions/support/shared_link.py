@@ -23,6 +23,19 @@ def limit_link_rate(origin, rate):
         subprocess.run(command.split(), check=True)
 
 
+def limit_connection_rate(edge, rate):
+    """Limits what `edge` sends to each client port to `rate`, in the syntax of tc. One in 128 pairs of ports shares it."""
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    for index in range(128):
+        ports = f"match ip sport {edge['port']} 0xffff match ip dport {2 * index} 0xfe"
+        commands += [
+            f"class add dev lo parent 1: classid 1:{index + 1} htb rate {rate} quantum 60000",
+            f"filter add dev lo parent 1: prio 1 protocol ip u32 {ports} flowid 1:{index + 1}",
+        ]
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
 class SharedLink(TruncatingProxy):
     """Forwards one packet of each connection in turn, like a fair queue, and loses none."""
 

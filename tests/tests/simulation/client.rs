@@ -187,6 +187,8 @@ pub struct Client {
     pub received_length: usize,
     /// The longest wait for a further byte.
     pub longest_stall: Duration,
+    /// When the first byte of an incomplete response arrived.
+    pub response_start_time: Option<Instant>,
 }
 
 impl Client {
@@ -215,6 +217,7 @@ impl Client {
             next_read_time: None,
             received_length: 0,
             longest_stall: Duration::ZERO,
+            response_start_time: None,
         };
         Ok((client, EdgeEnd(pipe)))
     }
@@ -236,7 +239,11 @@ impl Client {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.unsent_requests.is_empty() && self.sent_requests.is_empty()
+        self.count_unanswered_requests() == 0
+    }
+
+    pub fn count_unanswered_requests(&self) -> usize {
+        self.unsent_requests.len() + self.sent_requests.len()
     }
 
     /// Reads up to `record_count` records and sends the requests that fit in the pipeline.
@@ -257,6 +264,7 @@ impl Client {
                 Ok(length) => {
                     self.input.extend_from_slice(&buffer[..length]);
                     self.received_length += length;
+                    self.response_start_time.get_or_insert(now);
                     self.longest_stall =
                         (now - self.next_read_time.unwrap_or(now)).max(self.longest_stall);
                     self.next_read_time =
@@ -293,7 +301,7 @@ impl Client {
                 if !body.is_empty() {
                     return Ok(());
                 }
-                self.expected_body = None;
+                (self.expected_body, self.response_start_time) = (None, None);
                 self.sent_requests.pop_front();
             } else if let Some((head, length)) = ResponseHead::parse(&self.input)? {
                 self.input.drain(..length);

@@ -22,7 +22,8 @@ use splitkey_harness::{
 use splitkey_link::{
     PeerIdentity,
     frame::{
-        Attach, CloseReason, DescriptorId, EdgeFrame, LINK_ID, OriginFrame, RELEASE_PING_FLAGS,
+        Attach, CloseReason, DescriptorId, EdgeFrame, LINK_ID, OPEN_DESCRIPTOR_PING_FLAG,
+        OriginFrame, RELEASE_PING_FLAGS,
     },
 };
 use splitkey_origin::{
@@ -73,8 +74,13 @@ struct Connection {
     /// The greatest credit that its origin accepts.
     received_length: u64,
     record_count: u64,
+    /// Like `next_sequence`, for the end of the descriptor to which it is attached.
+    end_sequence: Option<u64>,
     close_reason: Option<CloseReason>,
 }
+
+/// The ID, the key in [`LyingEdge::records`] of record 0, and the record count.
+type Descriptor = (DescriptorId, u64, u64);
 
 struct LyingEdge<'a> {
     site: &'a Site,
@@ -86,8 +92,9 @@ struct LyingEdge<'a> {
     connections: Vec<Connection>,
     client: SslStream<MemoryTransport>,
     key: Option<(RecordEncryptor, usize)>,
-    /// The ID, the key in `records` of record 0, and the record count.
-    descriptor: Option<(DescriptorId, u64, u64)>,
+    /// The final one.
+    descriptor: Option<Descriptor>,
+    open_descriptors: Vec<Descriptor>,
     /// Everything that any origin has tagged.
     records: BTreeMap<u64, Record>,
 }
@@ -108,6 +115,7 @@ impl<'a> LyingEdge<'a> {
             client: SslStream::new(session, MemoryTransport::default())?,
             key: None,
             descriptor: None,
+            open_descriptors: Vec::new(),
             records: BTreeMap::new(),
         };
         edge.origins = (0..ORIGIN_COUNT)
@@ -232,12 +240,30 @@ impl<'a> LyingEdge<'a> {
         record_index: u64,
         queued_length: u64,
     ) -> Result<usize> {
-        let (id, first_sequence, _) = self.descriptor.context("there is no descriptor")?;
+        let descriptor = self.descriptor.context("there is no descriptor")?;
+        self.send_attach_for(
+            descriptor,
+            origin_index,
+            link_index,
+            record_index,
+            queued_length,
+        )
+    }
+
+    fn send_attach_for(
+        &mut self,
+        (id, first_sequence, record_count): Descriptor,
+        origin_index: usize,
+        link_index: usize,
+        record_index: u64,
+        queued_length: u64,
+    ) -> Result<usize> {
         let index = self.connections.len();
         self.connections.push(Connection {
             origin_index,
             link_index,
             next_sequence: first_sequence.saturating_add(record_index),
+            end_sequence: Some(first_sequence + record_count),
             received_length: queued_length,
             ..Connection::default()
         });
@@ -362,7 +388,16 @@ impl<'a> LyingEdge<'a> {
                     "second KeyGrant"
                 );
             }
-            OriginFrame::Descriptor { id, record_count } => {
+            OriginFrame::Descriptor {
+                id,
+                record_count,
+                is_final: false,
+            } => {
+                (self.open_descriptors).push((id, connection.next_sequence, record_count));
+            }
+            OriginFrame::Descriptor {
+                id, record_count, ..
+            } => {
                 let descriptor = (id, connection.next_sequence, record_count);
                 ensure!(
                     self.descriptor.replace(descriptor).is_none(),
@@ -408,6 +443,10 @@ impl<'a> LyingEdge<'a> {
             self.descriptor
                 .is_none_or(|(_, first, count)| sequence < first + count),
             "connection {index} has a record after close_notify"
+        );
+        ensure!(
+            connection.end_sequence.is_none_or(|end| sequence < end),
+            "connection {index} has a record after its descriptor"
         );
         connection.next_sequence += 1;
         connection.record_count += 1;
@@ -458,10 +497,67 @@ impl<'a> LyingEdge<'a> {
         self.run_step(duration)
     }
 
+    /// Makes the home use later sequence numbers while holders tag its open descriptors.
+    fn take_random_open_action(&mut self) -> Result<()> {
+        let (claim, origin_index) = (self.draw_claim(), self.random.random_range(0..ORIGIN_COUNT));
+        let index = self.random.random_range(0..self.connections.len());
+        match (self.random.random_range(0..40), self.open_descriptors.len()) {
+            (0..14, count @ 1..) => {
+                let descriptor =
+                    self.open_descriptors[count - 1 - self.random.random_range(0..count.min(2))];
+                let record_index = match self.random.random_range(0..4) {
+                    0 => claim,
+                    1 => descriptor.2 - 1,
+                    _ => self.random.random_range(0..=descriptor.2),
+                };
+                self.send_attach_for(descriptor, origin_index, OWN_LINK, record_index, 0)?;
+            }
+            (14..20, _) => self.send_full_credit(HOME)?,
+            (20..26, _) => self.send_full_credit(index)?,
+            (26..34, _) => self.send_random_request()?,
+            // These make the home queue an alert or a 503, or end without either.
+            (34, _) if claim % 4 == 0 => self.send_invalid_record(HOME)?,
+            (35, _) if claim % 4 == 0 => self.send_frame(HOME, EdgeFrame::ClientEof)?,
+            (36, _) if claim % 4 == 0 => self.origins[0].engine.start_drain(),
+            (37, _) if claim % 4 == 0 => self.origins[0].state = None,
+            (38, _) if origin_index > 0 => {
+                self.origins[origin_index] = self.create_origin(origin_index)?
+            }
+            _ => {}
+        }
+        let duration = TICK.mul_f64(self.random.random());
+        self.run_step(duration)
+    }
+
+    /// Ranges end at or next to a boundary of records or chunks, and are followed by any kind of output.
+    fn send_random_request(&mut self) -> Result<()> {
+        let [start, end] = [0, 20 << 18].map(|base: u64| {
+            base + [1 << 14, 1 << 18][self.random.random_range(0..2)] - 1
+                + self.random.random_range(0..3)
+        });
+        let suffix = ["", ",5900000-5900009"][self.random.random_range(0..2)];
+        let range = format!("bytes={start}-{}{suffix}", end - 1);
+        match self.random.random_range(0..6) {
+            0..3 => self.send_request(LARGE_FILE, &[("User-Agent", "zsync"), ("Range", &range)]),
+            3 => {
+                let headers = [
+                    ("User-Agent", "Python-urllib/3.11"),
+                    ("Accept-Encoding", "identity"),
+                ];
+                self.send_request(LARGE_FILE, &headers)
+            }
+            4 => self.send_request(LARGE_FILE, &[("If-None-Match", "*")]),
+            _ => {
+                let file_index = self.random.random_range(0..=FILE_SIZES.len());
+                self.send_request(file_index, &[])
+            }
+        }
+    }
+
     /// Gives the client every record, and returns what it accepts before close_notify.
     fn deliver_records(&mut self) -> Result<Vec<u8>> {
         let (encryptor, _) = self.key.as_ref().context("no KeyGrant")?;
-        let mut wire = vec![0; 2 * FILE_SIZES[LARGE_FILE]];
+        let mut wire = vec![0; self.records.len() * (17 << 10)];
         let records = self.records.values().map(|record| PlainRecord {
             encryptor,
             content_type: ContentType::from_byte(record.content_type)
@@ -546,6 +642,79 @@ fn no_claim_obtains_a_second_plaintext_for_a_sequence_number() -> Result<()> {
             _ => body.ends_with(&[content, &b"\r\n0\r\n\r\n"[..]].concat()),
         };
         ensure!(is_complete, "wrong body of {} bytes", body.len());
+        Ok(())
+    })
+}
+
+/// Returns an edge that asks for open descriptors, after the home has shared the large file.
+fn start_open_download(site: &Site, seed: u64) -> Result<LyingEdge<'_>> {
+    let mut edge = LyingEdge::connect(site, seed, AdmissionConfig::default())?;
+    let ping = EdgeFrame::Ping(RELEASE_PING_FLAGS | OPEN_DESCRIPTOR_PING_FLAG);
+    edge.send_link_frame(0, OWN_LINK, LINK_ID, ping)?;
+    edge.send_request(LARGE_FILE, &[])?;
+    edge.run_step(TICK)?;
+    ensure!(edge.open_descriptors.len() == 1 && edge.count_holders() == ORIGIN_COUNT);
+    Ok(edge)
+}
+
+#[test]
+fn home_and_holders_of_open_descriptors_give_no_sequence_number_a_second_plaintext() -> Result<()> {
+    run_seeds(48, |site, seed| {
+        let mut edge = start_open_download(site, seed)?;
+        for _ in 0..100 {
+            edge.take_random_open_action()?;
+        }
+        edge.send_frame(HOME, EdgeFrame::ClientEof)?;
+        // Every connection tags all that it can, so that the records are compared.
+        while (edge.connections.iter())
+            .any(|connection| connection.close_reason.is_none() && connection.origin_index == 0)
+        {
+            (0..edge.connections.len()).try_for_each(|index| edge.send_full_credit(index))?;
+            edge.run_step(TICK)?;
+        }
+        if edge.connections[HOME].close_reason == Some(CloseReason::Finished)
+            && (edge.records.values().next_back())
+                .is_some_and(|record| record.plaintext[..] == [1, 0])
+        {
+            edge.deliver_records()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn open_descriptor_lasts_until_its_credit_and_its_expiry_does_not_end_the_connection() -> Result<()>
+{
+    run_seeds(3, |site, seed| {
+        let mut edge = start_open_download(site, seed)?;
+        let (_, first_sequence, record_count) = edge.open_descriptors[0];
+        match seed % 3 {
+            0 => {
+                while edge.connections[HOME].next_sequence < first_sequence + record_count {
+                    edge.send_full_credit(HOME)?;
+                    edge.run_step(TICK)?;
+                }
+                edge.run_step(4 * TICK)?;
+                assert_eq!(edge.count_holders(), ORIGIN_COUNT);
+                edge.send_full_credit(HOME)?;
+                edge.run_step(4 * TICK)?;
+            }
+            1 => {
+                for drained in 1..90 {
+                    edge.send_frame(HOME, EdgeFrame::Credit { drained })?;
+                    edge.run_step(60 * SECOND)?;
+                }
+            }
+            _ => {
+                edge.send_invalid_record(HOME)?;
+                edge.run_step(TICK)?;
+            }
+        }
+        let expected_reason = (seed % 3 == 2).then_some(CloseReason::Aborted);
+        assert_eq!(
+            (edge.count_holders(), edge.connections[HOME].close_reason),
+            (0, expected_reason)
+        );
         Ok(())
     })
 }

@@ -7,6 +7,7 @@ mod client;
 mod lying_edge;
 mod outages;
 mod overload;
+mod pipeline_takeover;
 mod pipelines;
 mod reserves;
 mod site;

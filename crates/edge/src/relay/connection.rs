@@ -13,6 +13,7 @@ use splitkey_link::{
     digest::BLOB_ALPN,
     frame::{Attach, ConnectionId, EdgeFrame, INPUT_WINDOW, PIPELINE_WINDOW},
 };
+use splitkey_record::ContentType;
 
 use super::{
     ClientSocket, ContentSource, RelayConfig,
@@ -25,8 +26,15 @@ use super::{
 /// Time for which input is discarded after the client has acknowledged all output. Input to a closed
 /// socket would reset it, and the client would lose the end of its response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client that has acknowledged all output, and then sent nothing for this long, has read it.
+const SHUTDOWN_DELAY: Duration = Duration::from_secs(1);
+/// Bounds how often input restarts that delay. apt sends a request after each response, of up to 10.
+const MAX_SHUTDOWN_DELAY_COUNT: u8 = 32;
+/// The first byte of a record. GnuTLS reports an incomplete header as `EAGAIN`, so apt 2 processes
+/// its buffer before it reads the EOF, however late that is.
+const INCOMPLETE_RECORD: &[u8] = &[ContentType::ApplicationData as u8];
 /// The most input that a connection without an origin discards, such as the body of a refused request.
-pub(super) const MAX_DISCARDED_LENGTH: u64 = 256 << 20;
+const MAX_DISCARDED_LENGTH: u64 = 256 << 20;
 /// After this long without a write, the socket is asked whether the client still reads.
 const PROGRESS_POLL_DELAY: Duration = Duration::from_secs(1);
 const MIN_URGENT_CREDIT: u64 = 128 << 10;
@@ -50,8 +58,12 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     /// is the one that ran the handshake, which alone can decrypt the client's input.
     credit_offset: Option<u64>,
     pub download: Option<Box<Download>>,
-    /// Names the descriptor at the connection's end. Its origin may fail before it tells the others.
+    /// Names the last descriptor at the connection's end. Its origin may fail before it tells the others.
     pub final_attach: Option<Box<Attach>>,
+    /// That descriptor is open, so its home releases it unless the connection loses the home.
+    pub has_open_descriptor: bool,
+    /// The origin has sent `DelayShutdown`, and no alert.
+    pub needs_shutdown_delay: bool,
     pub queue: SendQueue<Source>,
     pub rate: ClientRate,
     /// Start of the current timeout.
@@ -75,7 +87,7 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     pub drained_at_request: u64,
     /// The client has sent data while output was queued, or after its end.
     is_pipelining: bool,
-    /// When the client last sent data while no response was unfinished.
+    /// When the client last sent data while no response was unfinished, or a later response began.
     request_time: Instant,
     /// The response to that data has outlasted a silence of the link.
     is_established: bool,
@@ -94,6 +106,10 @@ pub(super) enum Phase {
     Relaying,
     /// The origin is done or lost, and the queue is being written.
     Flushing,
+    /// The output ends without close_notify, and the client must read it before it sees the EOF.
+    DelayingShutdown {
+        delay_count: u8,
+    },
     Lingering,
 }
 
@@ -125,6 +141,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             credit_offset: None,
             download: None,
             final_attach: None,
+            has_open_descriptor: false,
+            needs_shutdown_delay: false,
             queue: SendQueue::new(),
             rate: ClientRate::new(now),
             progress_time: now,
@@ -169,9 +187,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             self.received_length += data.len() as u64;
             self.drained_at_request = self.queue.drained_length;
             if !self.has_read_eof && !self.is_response_unfinished(now) {
-                (self.request_time, self.is_established) = (now, false);
+                self.restart_response_age(now);
             }
-            self.is_pipelining |= !self.queue.is_empty() || matches!(self.phase, Phase::Lingering);
+            self.is_pipelining |= !self.queue.is_empty() || self.has_ended_output();
             // The origin decides by it whether the request's response can start. It leaves with the
             // request, and causes no write of its own if the client only closes.
             if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
@@ -211,11 +229,79 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
                     return Ok(Some(InputEvent::Hello));
                 }
                 Phase::Opening { input, .. } => input.extend_from_slice(data),
+                Phase::DelayingShutdown { delay_count }
+                    if *delay_count < MAX_SHUTDOWN_DELAY_COUNT =>
+                {
+                    *delay_count += 1;
+                    self.progress_time = now;
+                }
                 _ => {}
             }
         }
-        let is_closed = self.has_read_eof && matches!(self.phase, Phase::Lingering);
-        Ok(is_closed.then_some(InputEvent::Closed))
+        Ok((self.has_read_eof && self.has_ended_output()).then_some(InputEvent::Closed))
+    }
+
+    pub fn has_ended_output(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::DelayingShutdown { .. } | Phase::Lingering
+        )
+    }
+
+    /// Call it when the last byte is written. Later input is discarded.
+    pub fn end_output(&mut self, now: Instant) {
+        self.input_limit = self.input_limit.saturating_add(MAX_DISCARDED_LENGTH);
+        if self.needs_shutdown_delay && !self.has_read_eof {
+            self.phase = Phase::DelayingShutdown { delay_count: 0 };
+            self.unacknowledged_length = self.socket.get_unacknowledged_length();
+            self.progress_time = now;
+        } else {
+            self.shut_down_output(now);
+        }
+    }
+
+    /// Ends [`Phase::DelayingShutdown`] when that is due. Call it after [`Self::poll_progress`].
+    pub fn poll_shutdown(&mut self, now: Instant) {
+        if matches!(self.phase, Phase::DelayingShutdown { .. })
+            && self.unacknowledged_length == 0
+            && now - self.progress_time >= SHUTDOWN_DELAY
+        {
+            // The next read reports an error.
+            let _ = self.socket.write(INCOMPLETE_RECORD);
+            self.shut_down_output(now);
+        }
+    }
+
+    fn shut_down_output(&mut self, now: Instant) {
+        (self.phase, self.progress_time) = (Phase::Lingering, now);
+        self.socket.shut_down_output();
+    }
+
+    /// Whether the route is the one that ran the handshake.
+    pub fn is_at_home(&self) -> bool {
+        self.route.is_some() && self.credit_offset.is_none()
+    }
+
+    /// Spares the other origins the release of an open descriptor that the home is about to end.
+    pub fn leave_release_to_home(&mut self) {
+        if self.has_open_descriptor && self.is_at_home() {
+            self.final_attach = None;
+        }
+    }
+
+    /// Whether a move would cost the client no more than this origin's own end of the connection.
+    pub fn can_move_freely(&self) -> bool {
+        (self.download.as_ref()).is_some_and(|download| download.is_final || !self.is_at_home())
+    }
+
+    /// Whether the connection waits for another origin when its link is silent.
+    pub fn expects_holder(&self) -> bool {
+        self.can_move_freely()
+            || (self.download.as_ref()).is_some_and(|download| !download.has_failed_round)
+    }
+
+    pub fn restart_response_age(&mut self, now: Instant) {
+        (self.request_time, self.is_established) = (now, false);
     }
 
     /// Whether the client cannot have received the end of the current response.
@@ -321,7 +407,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         if let Some(download) = &mut self.download
             && let Some(attach) = download.pending_attach.take()
         {
-            download.route_cursor = attach.start;
+            (download.route_cursor, download.fallback) = (attach.start, None);
             download.reset_retry_state();
             self.route = Some(attach.route);
             self.credit_offset = Some(attach.drained_length);
@@ -414,8 +500,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         if self.is_scheduled {
             self.progress_time = now;
         }
-        let is_waiting_for_client = matches!(self.phase, Phase::Lingering)
-            || (self.is_blocked && !self.is_waiting_for_content);
+        let is_waiting_for_client =
+            self.has_ended_output() || (self.is_blocked && !self.is_waiting_for_content);
         if is_waiting_for_client && now - self.progress_time >= PROGRESS_POLL_DELAY {
             let length = self.socket.get_unacknowledged_length();
             if std::mem::replace(&mut self.unacknowledged_length, length) != length
@@ -438,6 +524,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
                 config.link_timeout.max(config.send_timeout)
             }
             Phase::Relaying | Phase::Flushing => config.send_timeout,
+            Phase::DelayingShutdown { .. } => config.send_timeout.max(LINGER_TIMEOUT),
             // A pipelining client sends requests until it has read its own receive buffer too.
             Phase::Lingering if self.unacknowledged_length > 0 || self.is_pipelining => {
                 config.send_timeout.max(LINGER_TIMEOUT)

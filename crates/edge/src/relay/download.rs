@@ -7,7 +7,7 @@ use splitkey_record::{count_records, split_into_records};
 
 use super::connection::Route;
 
-/// The plaintext length of close_notify, which is a descriptor's last record.
+/// The plaintext length of close_notify, which is a final descriptor's last record.
 const LAST_RECORD_LENGTH: u64 = 2;
 
 /// A position in a descriptor's records.
@@ -31,6 +31,13 @@ pub(super) struct PendingAttach {
 pub(super) struct Download {
     pub id: DescriptorId,
     record_count: u64,
+    /// The last record is close_notify. After an open descriptor, only its home has further records.
+    pub is_final: bool,
+    /// The open descriptor that this one has replaced, with the index there of this one's record 0.
+    /// The home can fail before it has shared the replacement.
+    pub fallback: Option<(DescriptorId, u64)>,
+    /// Every origin that was asked has failed to take it, since the last move or the home's recovery.
+    pub has_failed_round: bool,
     /// The first record that no origin has supplied.
     pub next_record_index: u64,
     /// The next record on the current route. It lags if the previous route sent records while the
@@ -51,10 +58,20 @@ pub(super) struct Download {
 
 impl Download {
     /// `length` is the connection's output before the descriptor's first record.
-    pub fn new(id: DescriptorId, record_count: u64, length: u64, now: Instant) -> Self {
+    pub fn new(
+        id: DescriptorId,
+        record_count: u64,
+        is_final: bool,
+        length: u64,
+        replaced: Option<&Self>,
+        now: Instant,
+    ) -> Self {
         Self {
             id,
             record_count,
+            is_final,
+            fallback: replaced.map(|replaced| (replaced.id, replaced.next_record_index)),
+            has_failed_round: false,
             next_record_index: 0,
             route_cursor: Cursor {
                 record_index: 0,
@@ -73,8 +90,21 @@ impl Download {
         self.next_record_index == self.record_count
     }
 
+    /// Continues with the open descriptor that this one has replaced. Returns false if there is none.
+    pub fn fall_back(&mut self) -> bool {
+        let lacks_content = self.next_record_index + 1 < self.record_count;
+        let Some((id, first_index)) = self.fallback.take().filter(|_| lacks_content) else {
+            return false;
+        };
+        (self.id, self.is_final, self.has_failed_round) = (id, false, false);
+        self.record_count = self.record_count + first_index - 1;
+        self.next_record_index += first_index;
+        self.route_cursor.record_index += first_index;
+        true
+    }
+
     /// Returns the first record that an `Attach` asks for, given the connection's `pushed_length`.
-    /// A download with all records asks for the last again, so that an origin keeps its blob.
+    /// A final download with all records asks for the last again, so that an origin keeps its blob.
     pub fn get_attach_cursor(&self, pushed_length: u64) -> Cursor {
         let repeated_count = u64::from(self.has_all_records());
         Cursor {
@@ -83,7 +113,7 @@ impl Download {
         }
     }
 
-    /// Returns an `Attach` that asks only for close_notify.
+    /// Returns an `Attach` that asks only for the last record.
     pub fn create_final_attach(&self) -> Box<Attach> {
         Box::new(Attach {
             id: self.id,
@@ -97,6 +127,7 @@ impl Download {
     pub fn reset_retry_state(&mut self) {
         (self.attach_time, self.first_refusal_time) = (None, None);
         self.failed_links.clear();
+        self.has_failed_round = false;
     }
 
     /// Counts the records of a `frame` from the current route, and returns it without those that

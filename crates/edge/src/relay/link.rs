@@ -10,8 +10,8 @@ use std::{
 
 use splitkey_link::frame::{
     ConnectionId, EdgeFrame, FULL_PONG, HostExpiry, LINK_ID, LiteralDecoder,
-    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, PACKING_PING_FLAG, PADDING_PING_FLAG,
-    RELEASE_PING_FLAGS, SUCCESSOR_PONG,
+    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OPEN_DESCRIPTOR_PING_FLAG, PACKING_PING_FLAG,
+    PADDING_PING_FLAG, RELEASE_PING_FLAGS, SUCCESSOR_PONG,
 };
 
 use super::{
@@ -129,7 +129,10 @@ impl Link {
             has_successor: false,
             has_unconfirmed_data: false,
             probe: Probe::ScheduledAt(now),
-            last_ping: (RELEASE_PING_FLAGS | PACKING_PING_FLAG, now),
+            last_ping: (
+                RELEASE_PING_FLAGS | PACKING_PING_FLAG | OPEN_DESCRIPTOR_PING_FLAG,
+                now,
+            ),
             silence_start_time: None,
         };
         link.send_ping(now);

@@ -215,6 +215,44 @@ impl<Source: ContentSource> SendQueue<Source> {
         Ok(())
     }
 
+    /// Removes the last response if it lacks records, and is pipelined behind unwritten output. A client
+    /// repeats a request without an answer, but not one whose answer is cut. Returns whether it did.
+    pub fn discard_incomplete_response(&mut self) -> bool {
+        let Some(Cipher { tag_length, .. }) = self.cipher else {
+            return false;
+        };
+        let (mut data_end, mut pushed_length) = (self.data.len(), self.pushed_length);
+        for (index, instruction) in self.instructions.iter().enumerate().skip(1).rev() {
+            let is_last = index + 1 == self.instructions.len();
+            match instruction {
+                Instruction::Splice { range, content }
+                    if !is_last || range.end < content.range_end =>
+                {
+                    data_end -= count_records(range.clone()) as usize * tag_length;
+                    pushed_length -= range.end - range.start;
+                }
+                &Instruction::Literal {
+                    content_type: ContentType::ApplicationData,
+                    length,
+                } => {
+                    let plaintext = &self.data[data_end - length..data_end];
+                    data_end -= tag_length + length;
+                    pushed_length -= length as u64;
+                    if is_success_head(plaintext) {
+                        self.instructions.truncate(index);
+                        self.data.truncate(data_end);
+                        self.pushed_length = pushed_length;
+                        return true;
+                    } else if is_last {
+                        return false;
+                    }
+                }
+                _ => return false,
+            }
+        }
+        false
+    }
+
     /// Returns the bytes at the front that need no encryption. They precede any planned record.
     pub fn get_wire_bytes(&self) -> &[u8] {
         match self.instructions.front() {
@@ -361,6 +399,11 @@ impl<Source: ContentSource> SendQueue<Source> {
             self.data = BytesMut::new();
         }
     }
+}
+
+/// Whether a literal is the whole head of a response that may have content. A wrong guess costs a retry.
+pub(super) fn is_success_head(plaintext: &[u8]) -> bool {
+    plaintext.starts_with(b"HTTP/1.1 2") && plaintext.ends_with(b"\r\n\r\n")
 }
 
 fn require(condition: bool) -> Result<(), FrameError> {

@@ -233,6 +233,12 @@ impl Attached {
             && !handle.has_undrained_content(stream)
     }
 
+    /// Returns the length of the output without close_notify.
+    fn get_body_end(&self) -> u64 {
+        let is_final = self.descriptor.get_descriptor().is_final();
+        self.output.lengths.queued - ALERT_LENGTH * u64::from(is_final)
+    }
+
     fn count_bytes(&mut self, context: &mut Context) {
         let lengths = self.output.lengths;
         let counted_lengths = std::mem::replace(&mut self.counted_lengths, lengths);
@@ -243,7 +249,7 @@ impl Attached {
         *claimed_bytes +=
             lengths.drained.min(body_length) - counted_lengths.drained.min(body_length);
         if let (Some(record), Phase::Tagging(_)) = (&self.record, self.phase) {
-            let sent_bytes = (lengths.drained.min(lengths.queued - ALERT_LENGTH)).min(body_length);
+            let sent_bytes = (lengths.drained.min(self.get_body_end())).min(body_length);
             let usage = Usage {
                 bytes: sent_bytes - std::mem::replace(&mut self.sent_bytes, sent_bytes),
                 // The descriptor's home counts the response.
@@ -271,7 +277,7 @@ impl Attached {
             drained,
         } = self.output.lengths;
         let to_body_length = |length: u64| {
-            (length.min(queued - ALERT_LENGTH)).saturating_sub(self.request.queued_length)
+            (length.min(self.get_body_end())).saturating_sub(self.request.queued_length)
         };
         let end = End {
             duration: context.now - self.started_at,

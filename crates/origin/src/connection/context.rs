@@ -40,6 +40,8 @@ pub(crate) struct Peer {
     pub output: FrameQueue,
     /// Present once the edge has asked for `PackedLiteral` frames.
     pub literal_encoder: Option<LiteralEncoder>,
+    /// The edge has asked for open descriptors and `DelayShutdown` frames.
+    pub accepts_open_descriptors: bool,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
     /// When the link was last found silent.

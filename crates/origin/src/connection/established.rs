@@ -81,7 +81,7 @@ pub(crate) struct Established {
     pub(super) catalog_reads: CatalogReads,
     pub(super) outcomes: OutcomeTracker,
     pub(super) phase: Phase,
-    /// Only in [`Phase::Closing`].
+    /// The final descriptor, only in [`Phase::Closing`]. Open ones belong to their responses.
     pub(super) descriptor: Option<DescriptorUse>,
     pub(super) requests: RequestBuffer,
     /// The barriers that were asked for and have not completed. They complete in order.
@@ -101,6 +101,8 @@ pub(crate) struct Established {
     pub(super) deferred_since: Option<Instant>,
     /// The client would repeat a request that crosses a close. None does so with a connection's first.
     pub(super) repeats_requests: bool,
+    /// The edge has been sent `DelayShutdown`.
+    pub(super) has_delayed_shutdown: bool,
     /// The edge wants the client at another origin.
     has_drain_request: bool,
 }
@@ -135,6 +137,7 @@ impl Established {
             progressed_at: now,
             deferred_since: None,
             repeats_requests: false,
+            has_delayed_shutdown: false,
             has_drain_request: false,
         }
     }
@@ -243,7 +246,7 @@ impl Established {
         let result = self.transport.read(ciphertext, plaintext, context);
         if !(self.input_memory).try_resize(self.transport.estimate_input_memory() as u64) {
             context.peer.count_refusal(Refusal::Memory);
-            self.end_descriptor();
+            self.end_descriptors();
             return Err(CloseReason::Aborted);
         }
         let alert = match result {
@@ -267,7 +270,7 @@ impl Established {
         };
         // An alert does not wait behind a response.
         if matches!(self.phase, Phase::Closing) || !self.transport.is_flushed() {
-            self.end_descriptor();
+            self.end_descriptors();
             return abort("invalid_record");
         }
         count_error("invalid_record");
@@ -275,11 +278,11 @@ impl Established {
         Ok(())
     }
 
-    /// The descriptor would outlive the connection, which charges it to the client's prefix.
-    fn end_descriptor(&mut self) {
-        if let Some(descriptor) = self.descriptor.take() {
-            descriptor.end_download();
-        }
+    /// The descriptors would outlive the connection, which charges them to the client's prefix.
+    fn end_descriptors(&mut self) {
+        (self.descriptor.take().into_iter())
+            .chain(self.outcomes.take_descriptors())
+            .for_each(DescriptorUse::end_download);
     }
 
     /// Queues the final alert behind the responses that have started.

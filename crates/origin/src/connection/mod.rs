@@ -142,13 +142,17 @@ impl Connection {
         }
     }
 
-    /// Whether another origin can continue the connection's response.
+    /// Whether another origin can continue the response that the connection is emitting.
     pub fn has_descriptor(&self) -> bool {
         match &self.state {
             State::Handshaking(_) => false,
-            State::Established(established) => established.descriptor.is_some(),
+            State::Established(established) => established.has_descriptor(),
             State::Attached(_) => true,
         }
+    }
+
+    pub fn is_attached(&self) -> bool {
+        matches!(self.state, State::Attached(_))
     }
 
     /// A `state` of `None` is a failed barrier.

@@ -73,9 +73,13 @@ pub(super) fn release_descriptor(descriptor: DescriptorUse, ending: Ending) {
 pub(super) struct OpenResponse {
     body_start: u64,
     /// `u64::MAX` until the whole body is queued.
-    end: u64,
+    pub end: u64,
     body_length: u64,
-    started_at: Instant,
+    pub started_at: Instant,
+    /// Its open descriptor, until that expires.
+    pub descriptor: Option<Box<DescriptorUse>>,
+    /// It has had an open descriptor, and gets no second one.
+    pub is_shared: bool,
     /// When the edge claimed to have sent all of it.
     claimed_at: Option<Instant>,
     /// The length of the content, if the body is its manifest.
@@ -157,6 +161,28 @@ impl OutcomeTracker {
         self.responses.front().filter(|_| self.responses.len() == 1)
     }
 
+    /// Returns the first response that ends after `offset` of the connection's output.
+    pub fn find_response(&mut self, offset: u64) -> Option<&mut OpenResponse> {
+        (self.responses.iter_mut()).find(|response| response.end > offset)
+    }
+
+    /// Whether that response has an open descriptor.
+    pub fn has_descriptor_at(&self, offset: u64) -> bool {
+        let response = (self.responses.iter()).find(|response| response.end > offset);
+        response.is_some_and(|response| response.descriptor.is_some())
+    }
+
+    pub fn take_descriptors(&mut self) -> impl Iterator<Item = DescriptorUse> {
+        (self.responses.iter_mut()).filter_map(|response| Some(*response.descriptor.take()?))
+    }
+
+    /// An expired open descriptor ends only the ability to move.
+    pub fn drop_expired_descriptors(&mut self, now: Instant) {
+        for response in &mut self.responses {
+            (response.descriptor).take_if(|descriptor| descriptor.has_expired(now));
+        }
+    }
+
     /// Records that the last response is queued up to its `end`.
     pub fn set_end(&mut self, end: u64) {
         if let Some(response) = self.responses.back_mut() {
@@ -174,6 +200,7 @@ impl Established {
         context: &mut Context,
     ) -> Option<OpenResponse> {
         self.repeats_requests = request.repeats_after_close();
+        self.announce_delayed_shutdown(request, context);
         let (environment, peer) = (&mut *context.environment, &mut *context.peer);
         let (tracker, mode) = (&mut self.outcomes, self.transport.get_mode());
         let mut content = std::mem::take(&mut tracker.next_content);
@@ -227,6 +254,8 @@ impl Established {
             end: u64::MAX,
             body_length,
             started_at: context.now,
+            descriptor: None,
+            is_shared: false,
             claimed_at: None,
             granted_length: content.granted_length,
             counted_length: 0,
@@ -248,9 +277,13 @@ impl Established {
                         || context.has_elapsed(claimed_at, RESET_PERIOD)
                 }
             };
-            let Some(response) = self.outcomes.responses.pop_front_if(has_ended) else {
+            let Some(mut response) = self.outcomes.responses.pop_front_if(has_ended) else {
                 break;
             };
+            // Only a credit shows that the edge has the tags. Emitted ones are lost with this process.
+            if let Some(descriptor) = response.descriptor.take() {
+                descriptor.end_download();
+            }
             self.record_outcome(response, Some(Outcome::ClaimedSent), context);
         }
         splitkey_link::release_spare_capacity(&mut self.outcomes.responses);
@@ -293,13 +326,16 @@ impl Established {
         self.record_progress(context);
         let is_stalled = context.has_send_timed_out(self.progressed_at)
             && self.transport.get_emitted_length() > self.transport.get_drained_length();
-        let ending = match (self.descriptor.take(), ending) {
-            (None, Ending::Detached) => Ending::ClosedByEdge,
-            (None, _) => ending,
-            (Some(descriptor), _) => {
-                release_descriptor(descriptor, ending);
-                ending
-            }
+        let (is_sealed, mut has_descriptor) = (self.descriptor.is_some(), false);
+        for descriptor in
+            (self.descriptor.take().into_iter()).chain(self.outcomes.take_descriptors())
+        {
+            release_descriptor(descriptor, ending);
+            has_descriptor = true;
+        }
+        let ending = match ending {
+            Ending::Detached if !has_descriptor => Ending::ClosedByEdge,
+            _ => ending,
         };
         if let (Ending::ClosedByEdge, Some(stream)) = (ending, self.transport.get_stream()) {
             (context.environment.handle).report_client_close(stream, context.now);
@@ -312,6 +348,10 @@ impl Established {
             let outcome = match response.claimed_at {
                 Some(_) if is_reset => Some(Outcome::Reset),
                 Some(_) => Some(Outcome::ClaimedSent),
+                // No other origin continues the responses around one that has moved.
+                None if outcome.is_none() && !is_sealed && !response.is_shared => {
+                    Some(Outcome::LinkLost)
+                }
                 None => outcome,
             };
             self.record_outcome(response, outcome, context);

@@ -648,6 +648,7 @@ impl Established {
         if !request.keep_alive {
             self.start_closing(Alert::CloseNotify, context);
         }
+        self.share_early(request, context);
     }
 }
 

@@ -1,13 +1,19 @@
 //! Decides which responses get a descriptor, and so can continue from any origin.
 //!
-//! A descriptor ends with close_notify, so its response is the connection's last.
+//! A connection's last response gets a final descriptor. Any other gets an open one if it is slow to be
+//! tagged, and only while it is the one being emitted: the client repeats the requests behind it.
+
+use std::time::Duration;
 
 use splitkey_http::{Body, Capabilities, Request};
 use splitkey_link::frame::OriginFrame;
-use splitkey_tagging::INLINE_LIMIT;
+use splitkey_tagging::{DescriptorUse, INLINE_LIMIT};
 
 use super::{Context, Established, Transition, abort, established::Phase, transport::Alert};
 use crate::metrics::SentKind;
+
+/// A response that is tagged within this time costs the other origins nothing.
+const MIN_SHARED_AGE: Duration = Duration::from_millis(100);
 
 impl Established {
     /// Announces the end of the connection if `body` is part of a large file and cannot be tagged at
@@ -26,22 +32,57 @@ impl Established {
         }
     }
 
+    /// Tells the edge once if the client must not read an EOF along with the end of a response.
+    pub(super) fn announce_delayed_shutdown(&mut self, request: &Request, context: &mut Context) {
+        if (request.capabilities).contains(Capabilities::FAILS_AT_EARLY_EOF)
+            && context.peer.accepts_open_descriptors
+            && self.supports_descriptors()
+            && !std::mem::replace(&mut self.has_delayed_shutdown, true)
+        {
+            let id = self.transport.output.id;
+            (context.peer.output).push(SentKind::Control, id, OriginFrame::DelayShutdown);
+        }
+    }
+
+    pub(super) fn has_descriptor(&self) -> bool {
+        self.descriptor.is_some()
+            || (self.outcomes).has_descriptor_at(self.transport.get_emitted_length())
+    }
+
     fn supports_descriptors(&self) -> bool {
         self.transport.get_stream().is_some()
     }
 
-    /// Creates the connection's descriptor when that is due, and applies its expiry.
+    /// Creates a descriptor when that is due, and applies the expiries.
     pub(super) fn update_descriptor(&mut self, context: &mut Context) -> Transition {
+        self.outcomes.drop_expired_descriptors(context.now);
         match &self.descriptor {
             Some(descriptor) if descriptor.has_expired(context.now) => {
                 return abort("descriptor_expired");
             }
-            None if self.transport.has_unemitted_content() && self.supports_descriptors() => {
-                self.try_seal(context);
-            }
-            _ => {}
+            _ => self.create_descriptor(MIN_SHARED_AGE, context),
         }
         Ok(())
+    }
+
+    /// Shares a response that has just started, if it cannot be tagged at once and a cut would fail its client.
+    pub(super) fn share_early(&mut self, request: &Request, context: &mut Context) {
+        if (request.capabilities).contains(Capabilities::FAILS_AFTER_CUT)
+            && self.transport.get_queued_length() - self.transport.get_emitted_length()
+                > INLINE_LIMIT
+        {
+            self.create_descriptor(Duration::ZERO, context);
+        }
+    }
+
+    fn create_descriptor(&mut self, min_age: Duration, context: &mut Context) {
+        if self.descriptor.is_none()
+            && self.transport.has_unemitted_content()
+            && self.supports_descriptors()
+        {
+            self.try_seal(context)
+                .or_else(|| self.try_share(min_age, context));
+        }
     }
 
     fn try_seal(&mut self, context: &mut Context) -> Option<()> {
@@ -61,11 +102,40 @@ impl Established {
         let descriptor =
             self.descriptor
                 .insert(handle.seal_stream(stream, summary, context.now)?);
-        let frame = OriginFrame::Descriptor {
-            id: descriptor.get_id(),
-            record_count: descriptor.get_descriptor().get_record_count(),
-        };
+        let frame = create_frame(descriptor);
         (context.peer.output).push(SentKind::Control, self.transport.output.id, frame);
         Some(())
+    }
+
+    fn try_share(&mut self, min_age: Duration, context: &mut Context) -> Option<()> {
+        let emitted_length = self.transport.get_emitted_length();
+        let response = self
+            .outcomes
+            .find_response(emitted_length)
+            .filter(|response| {
+                !response.is_shared
+                    && response.end <= self.transport.get_queued_length()
+                    && context.has_elapsed(response.started_at, min_age)
+                    && context.peer.accepts_open_descriptors
+            })?;
+        let summary = response.to_summary(self.client_address, context);
+        let descriptor = context.environment.handle.share_output(
+            self.transport.get_stream()?,
+            summary,
+            response.end - emitted_length,
+            context.now,
+        )?;
+        let frame = create_frame(&descriptor);
+        (context.peer.output).push(SentKind::Control, self.transport.output.id, frame);
+        (response.descriptor, response.is_shared) = (Some(Box::new(descriptor)), true);
+        Some(())
+    }
+}
+
+fn create_frame(descriptor: &DescriptorUse) -> OriginFrame<'static> {
+    OriginFrame::Descriptor {
+        id: descriptor.get_id(),
+        record_count: descriptor.get_descriptor().get_record_count(),
+        is_final: descriptor.get_descriptor().is_final(),
     }
 }

@@ -1,8 +1,11 @@
-//! Descriptors: what any origin needs to tag the rest of a long response.
+//! Descriptors: what any origin needs to tag the rest of a response.
 //!
-//! A descriptor fixes the plaintext of every remaining sequence number of its connection. It has no
+//! A descriptor fixes the plaintext of a range of its connection's sequence numbers. It has no
 //! mutating method, and only [`Descriptor::resume_at`] reaches its key, so all holders compute the
 //! same tag for a record and no other tag for its sequence number.
+//!
+//! A *final* descriptor ends with close_notify. An *open* one ends with its response, and its home alone
+//! uses the later sequence numbers, so a holder can send nothing after it (journal/pipeline-takeover.md).
 
 mod sharing;
 mod table;
@@ -23,10 +26,12 @@ pub use self::{
 };
 use crate::stream::Output;
 
-/// Changes with the encoding, and with any rule that divides parts into records.
-const LAYOUT_VERSION: u8 = 1;
+/// Both change with the encoding, and with any rule that divides parts into records.
+const FINAL_LAYOUT_VERSION: u8 = 1;
+/// Release 0.4.0 declines it.
+const OPEN_LAYOUT_VERSION: u8 = 2;
 
-/// The plaintext of a descriptor's last record.
+/// The plaintext of a final descriptor's last record.
 pub(crate) const CLOSE_NOTIFY: &[u8] = &[1, 0];
 
 /// What a holder needs to admit, charge and log a response that another origin started.
@@ -57,9 +62,9 @@ impl Part {
     }
 }
 
-/// Returns the number of records of `parts` and of the close_notify that follows them.
-pub(crate) fn count_all_records(parts: &[Part]) -> u64 {
-    (parts.iter()).fold(1, |sum, part| {
+/// Returns the number of records of `parts`, and of the close_notify that follows them if `is_final`.
+pub(crate) fn count_all_records(parts: &[Part], is_final: bool) -> u64 {
+    (parts.iter()).fold(is_final.into(), |sum, part| {
         sum.saturating_add(count_records(part.get_range()))
     })
 }
@@ -75,28 +80,35 @@ pub struct Descriptor {
     tagger: SealedTagger,
     blob: BlobRef,
     parts: Vec<Part>,
+    is_final: bool,
 }
 
 impl Descriptor {
-    /// `tagger` has one sequence number for each record of `parts`, and one for close_notify.
+    /// `tagger` has one sequence number for each record of `parts`, and one for close_notify if `is_final`.
     pub(crate) fn new(
         summary: ResponseSummary,
         tagger: SealedTagger,
         blob: BlobRef,
         parts: Vec<Part>,
+        is_final: bool,
     ) -> Option<Self> {
         let is_in_blob = |part: &Part| match part {
             Part::Literal(_) => true,
             Part::Content(range) => range.start <= range.end && range.end <= blob.size,
         };
-        let is_valid =
-            parts.iter().all(is_in_blob) && tagger.get_record_count() == count_all_records(&parts);
+        let is_valid = parts.iter().all(is_in_blob)
+            && tagger.get_record_count() == count_all_records(&parts, is_final);
         is_valid.then_some(Self {
             summary,
             tagger,
             blob,
             parts,
+            is_final,
         })
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.is_final
     }
 
     pub fn get_summary(&self) -> &ResponseSummary {
@@ -154,7 +166,9 @@ impl Descriptor {
                 },
             });
         }
-        outputs.push_back(Output::Literal(ContentType::Alert, CLOSE_NOTIFY.into()));
+        if self.is_final {
+            outputs.push_back(Output::Literal(ContentType::Alert, CLOSE_NOTIFY.into()));
+        }
         Some((reservation, outputs))
     }
 
@@ -169,7 +183,11 @@ impl Descriptor {
 
     fn encode(&self) -> EncodedDescriptor {
         EncodedDescriptor {
-            layout_version: LAYOUT_VERSION,
+            layout_version: if self.is_final {
+                FINAL_LAYOUT_VERSION
+            } else {
+                OPEN_LAYOUT_VERSION
+            },
             layout: postcard::to_vec(&(&self.summary, self.blob, &self.parts))
                 .expect("a layout has a postcard encoding"),
             secret: self.tagger.export_secret(),
@@ -188,15 +206,18 @@ struct EncodedDescriptor {
 impl EncodedDescriptor {
     /// Returns `None` for an unknown layout version, whose records this release might cut differently.
     fn decode(&self) -> Option<Descriptor> {
-        if self.layout_version != LAYOUT_VERSION {
-            return None;
-        }
+        let is_final = match self.layout_version {
+            FINAL_LAYOUT_VERSION => true,
+            OPEN_LAYOUT_VERSION => false,
+            _ => return None,
+        };
         let (summary, blob, parts) = postcard::from_bytes_exact(&self.layout).ok()?;
         Descriptor::new(
             summary,
             SealedTagger::import_secret(&self.secret)?,
             blob,
             parts,
+            is_final,
         )
     }
 }
@@ -215,7 +236,7 @@ mod tests {
             Part::Content(1..3),
             Part::Literal(vec![0; literal_length].into()),
         ];
-        let (mut tagger, record_count) = (create_tagger(0), count_all_records(&parts));
+        let (mut tagger, record_count) = (create_tagger(0), count_all_records(&parts, true));
         tagger.reserve(record_count);
         let summary = ResponseSummary {
             edge_name: edge_name.into(),
@@ -228,6 +249,7 @@ mod tests {
             tagger.seal(record_count),
             BlobRef::from_content(b"abc"),
             parts,
+            true,
         )
         .unwrap()
     }
@@ -236,15 +258,17 @@ mod tests {
     fn holder_declines_an_unknown_layout_version_and_a_layout_of_another_length() {
         let encode = || create_descriptor("edge", 5).encode();
         assert_eq!(encode().decode().unwrap().get_record_count(), 3);
-        let layout_version = LAYOUT_VERSION + 1;
-        assert!(
-            EncodedDescriptor {
-                layout_version,
-                ..encode()
-            }
-            .decode()
-            .is_none()
-        );
+        // As an open descriptor, it has one sequence number too many.
+        for layout_version in [OPEN_LAYOUT_VERSION, OPEN_LAYOUT_VERSION + 1] {
+            assert!(
+                EncodedDescriptor {
+                    layout_version,
+                    ..encode()
+                }
+                .decode()
+                .is_none()
+            );
+        }
         let layout = create_descriptor("edge", 20_000).encode().layout;
         assert!(EncodedDescriptor { layout, ..encode() }.decode().is_none());
     }

@@ -113,7 +113,7 @@ fn downloaders_finish_an_image_on_their_first_connection() -> Result<()> {
 }
 
 #[test]
-fn apt_resumes_a_large_package_in_a_pipeline() -> Result<()> {
+fn apt_finishes_a_large_package_in_a_pipeline_on_its_first_connection() -> Result<()> {
     const PACKAGES: [(&str, u64); 4] = [("a", 59_000), ("b", 10), ("c", IMAGE_SIZE), ("d", 59_000)];
     let options = create_options(3).with_edge_setting("relay.send_timeout=5min");
     let cluster = Cluster::start_with(options)?;
@@ -127,9 +127,10 @@ fn apt_resumes_a_large_package_in_a_pipeline() -> Result<()> {
     command.args(PACKAGES.map(|(name, _)| name));
     thread::scope(|scope| {
         let thread = scope.spawn(|| command.run_checked());
-        proxy.crash_origins(&cluster, 1, 0)?;
+        proxy.crash_origins(&cluster, 1, 1)?;
         thread.join().unwrap()
     })?;
+    assert_eq!(proxy.long_connection_count.load(SeqCst), 1);
     for path in package_files {
         let downloaded = fs::read(apt.directory.join(path.file_name().unwrap()))?;
         assert!(downloaded == fs::read(&path)?, "{} differs", path.display());

@@ -123,7 +123,11 @@ impl Injector<'_, '_> {
                 Ok(())
             })
         };
-        (self.workload).run_during_long_downloads(random.random(), kill_origins)
+        (self.workload).run_during_long_downloads(
+            random.random(),
+            !machines.is_mixed(),
+            kill_origins,
+        )
     }
 
     /// Follows docs/replication.md, twice. After the first restart an origin runs no audit.

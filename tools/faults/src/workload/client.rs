@@ -30,6 +30,15 @@ const LONG_FILE_READ_DELAY: Duration = Duration::from_millis(15);
 /// Makes an image take about a minute.
 const SLOWEST_READ_DELAY: Duration = Duration::from_millis(100);
 
+/// What follows a request on its connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Continuation {
+    Close,
+    KeepAlive,
+    /// A request whose response is not read. It keeps the origin from giving the first a final descriptor.
+    PipelinedRequest,
+}
+
 pub struct Client<'a> {
     workload: &'a Workload<'a>,
     kind: ClientKind,
@@ -98,6 +107,7 @@ impl<'a> Client<'a> {
     /// Downloads the long file slowly until `is_unthrottled` is set. Sets `has_started` at its first bytes.
     pub fn download_long_file(
         &mut self,
+        continuation: Continuation,
         has_started: &AtomicBool,
         is_unthrottled: &AtomicBool,
     ) -> Box<Exchange> {
@@ -105,7 +115,7 @@ impl<'a> Client<'a> {
             path: LONG_FILE_PATH.into(),
             ..Request::default()
         };
-        let exchange = self.exchange_on_new_connection(request, |status| {
+        let exchange = self.exchange_request(&mut None, request, continuation, |status| {
             has_started.store(status == 200, SeqCst);
             LONG_FILE_READ_DELAY * u32::from(!is_unthrottled.load(SeqCst))
         });
@@ -120,13 +130,16 @@ impl<'a> Client<'a> {
         is_unthrottled: &AtomicBool,
     ) {
         let mut connection = None;
-        for path in [IMAGE_PATH, CONSTANT_PATH] {
+        for (path, continuation) in [
+            (IMAGE_PATH, Continuation::KeepAlive),
+            (CONSTANT_PATH, Continuation::Close),
+        ] {
             let request = Request {
                 path: path.into(),
                 ..Request::default()
             };
             let exchange =
-                self.exchange_request(&mut connection, request, path != IMAGE_PATH, |status| {
+                self.exchange_request(&mut connection, request, continuation, |status| {
                     has_started.fetch_or(status == 200, SeqCst);
                     SLOWEST_READ_DELAY * u32::from(!is_unthrottled.load(SeqCst))
                 });
@@ -196,7 +209,7 @@ impl<'a> Client<'a> {
         request: Request,
         get_read_delay: impl Fn(u16) -> Duration,
     ) -> Box<Exchange> {
-        self.exchange_request(&mut None, request, true, get_read_delay)
+        self.exchange_request(&mut None, request, Continuation::Close, get_read_delay)
     }
 
     /// Without a `connection`, opens one to a random edge. `get_read_delay` takes the response's status.
@@ -204,9 +217,10 @@ impl<'a> Client<'a> {
         &mut self,
         connection: &mut Option<Connection>,
         request: Request,
-        is_last: bool,
+        continuation: Continuation,
         get_read_delay: impl Fn(u16) -> Duration,
     ) -> Box<Exchange> {
+        let is_last = continuation == Continuation::Close;
         let site = self.workload.site;
         let address = *site
             .target
@@ -224,6 +238,13 @@ impl<'a> Client<'a> {
         };
         let result = connection.map_err(classify_error).and_then(|connection| {
             (connection.send_request(site, &exchange.request, is_last)).map_err(classify_error)?;
+            if continuation == Continuation::PipelinedRequest {
+                let request = Request {
+                    path: CONSTANT_PATH.into(),
+                    ..Request::default()
+                };
+                (connection.send_request(site, &request, true)).map_err(classify_error)?;
+            }
             let response = exchange
                 .response
                 .insert(connection.read_head(self.workload.recorder)?);

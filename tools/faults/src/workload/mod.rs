@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use administrator::Administrator;
 use anyhow::{Context, Result};
-use client::Client;
+use client::{Client, Continuation};
 use parking_lot::{Mutex, MutexGuard};
 pub use publisher::Publisher;
 use rayon::prelude::*;
@@ -195,7 +195,11 @@ impl<'a> Workload<'a> {
                     let mut client = Client::new(self, kind, seed)?;
                     repeat_step(&mut || {
                         if !self.is_unthrottled.load(SeqCst) {
-                            client.download_long_file(&AtomicBool::default(), &self.is_unthrottled);
+                            client.download_long_file(
+                                Continuation::Close,
+                                &AtomicBool::default(),
+                                &self.is_unthrottled,
+                            );
                         }
                         std::thread::sleep(MAX_REQUEST_DELAYS[1]);
                         Ok(())
@@ -241,29 +245,34 @@ impl<'a> Workload<'a> {
         publisher.committer.export_recent_generations()
     }
 
-    /// Runs `inject_faults` during long downloads, all of which must then complete.
+    /// Runs `inject_faults` during long downloads, all of which must then complete. If `has_pipelines`,
+    /// as many more have another request behind them.
     pub fn run_during_long_downloads(
         &self,
         seed: u64,
+        has_pipelines: bool,
         inject_faults: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        let download = |client: &mut Client, has_started: &AtomicBool, is_unthrottled: &_| {
-            let exchange = client.download_long_file(has_started, is_unthrottled);
-            if let Some(response) = &exchange.response
-                && has_started.load(SeqCst)
-            {
-                let size = response.content_length.unwrap_or(u64::MAX);
-                self.recorder
-                    .record_event(Event::TakeoverDownload { size, exchange });
-            }
-        };
-        self.run_during_downloads(&SPLIT_CLIENT_KINDS.repeat(2), seed, download, || {
+        let kinds = SPLIT_CLIENT_KINDS.repeat(if has_pipelines { 4 } else { 2 });
+        let download =
+            |index: usize, client: &mut Client, has_started: &AtomicBool, is_unthrottled: &_| {
+                let continuation = [Continuation::Close, Continuation::PipelinedRequest][index / 4];
+                let exchange = client.download_long_file(continuation, has_started, is_unthrottled);
+                if let Some(response) = &exchange.response
+                    && has_started.load(SeqCst)
+                {
+                    let size = response.content_length.unwrap_or(u64::MAX);
+                    self.recorder
+                        .record_event(Event::TakeoverDownload { size, exchange });
+                }
+            };
+        self.run_during_downloads(&kinds, seed, download, || {
             std::thread::sleep(TAKEOVER_AGE);
             inject_faults()
         })
     }
 
-    /// Runs `inject_faults` during downloads that cannot move to another origin. Each is followed by
+    /// Runs `inject_faults` during downloads that stay with a live origin. Each is followed by
     /// another request on its connection.
     pub fn run_during_slow_downloads(
         &self,
@@ -276,19 +285,19 @@ impl<'a> Workload<'a> {
             &SPLIT_CLIENT_KINDS,
         ]
         .concat();
-        let download = |client: &mut Client, has_started: &_, is_unthrottled: &_| {
+        let download = |_, client: &mut Client, has_started: &_, is_unthrottled: &_| {
             client.download_image_and_file(has_started, is_unthrottled)
         };
         self.run_during_downloads(&kinds, seed, download, inject_faults)
     }
 
-    /// Each client repeats `download` until that sets its first flag. The second flag is set when
+    /// Each client repeats `download`, which gets its index, until that sets its first flag. The second flag is set when
     /// `inject_faults` has returned.
     fn run_during_downloads(
         &self,
         kinds: &[ClientKind],
         seed: u64,
-        download: impl Fn(&mut Client, &AtomicBool, &AtomicBool) + Sync,
+        download: impl Fn(usize, &mut Client, &AtomicBool, &AtomicBool) + Sync,
         inject_faults: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         let start_flags = Vec::from_iter(kinds.iter().map(|_| AtomicBool::new(false)));
@@ -299,7 +308,7 @@ impl<'a> Workload<'a> {
                 scope.spawn(move || {
                     while !has_started.load(SeqCst) && !is_unthrottled.load(SeqCst) {
                         std::thread::sleep(MAX_REQUEST_DELAYS[1]);
-                        download(&mut client, has_started, is_unthrottled);
+                        download(index, &mut client, has_started, is_unthrottled);
                     }
                 });
             }

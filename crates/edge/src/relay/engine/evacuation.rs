@@ -60,9 +60,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         for (link_index, ratio) in Vec::from_iter(ratios) {
             for index in self.find_connections(link_index) {
                 let connection = &self.connections[index];
-                if let (Phase::Relaying, Some(route), None) =
-                    (&connection.phase, connection.route, &connection.download)
-                    && self.random.random_bool(ratio)
+                if let (Phase::Relaying, Some(route), false) = (
+                    &connection.phase,
+                    connection.route,
+                    connection.can_move_freely(),
+                ) && self.random.random_bool(ratio)
                 {
                     self.links[link_index].send(route.id, EdgeFrame::DrainConnection);
                 }

@@ -27,11 +27,12 @@ pub(super) use self::deferral::TIMESTAMP_INTERVAL;
 use super::{
     ClientSocket, ContentSource, RelayConfig,
     assignment::OriginReport,
-    connection::{Connection, InputEvent, MAX_DISCARDED_LENGTH, Phase, Route},
+    connection::{Connection, InputEvent, Phase, Route},
     download::Download,
     limits::WriteBacklog,
     link::{Link, LinkHealth, Liveness},
     outliers::OutlierDetector,
+    queue::is_success_head,
     selection::OriginProfile,
 };
 use crate::metrics::Outcome;
@@ -319,7 +320,14 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 content_type,
                 tag,
                 plaintext,
-            } => queue.push_literal(content_type, tag, plaintext)?,
+            } => {
+                queue.push_literal(content_type, tag, plaintext)?;
+                connection.needs_shutdown_delay &= content_type != ContentType::Alert as u8;
+                if is_success_head(plaintext) {
+                    connection.restart_response_age(now);
+                }
+            }
+            OriginFrame::DelayShutdown => connection.needs_shutdown_delay = true,
             OriginFrame::Splice(splice) => queue.push_splice(splice, &self.source)?,
             OriginFrame::InputCredit { consumed } => {
                 connection.input_limit = consumed.saturating_add(INPUT_WINDOW);
@@ -328,9 +336,18 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 self.handle_close(index, link_index, reason, now);
                 return Ok(());
             }
-            OriginFrame::Descriptor { id, record_count } if connection.download.is_none() => {
-                let download = Download::new(id, record_count, queue.pushed_length, now);
+            OriginFrame::Descriptor {
+                id,
+                record_count: record_count @ 1..,
+                is_final,
+            } if (connection.download.as_ref())
+                .is_none_or(|download| is_final && !download.is_final) =>
+            {
+                let (length, replaced) = (queue.pushed_length, connection.download.as_deref());
+                let download = Download::new(id, record_count, is_final, length, replaced, now);
+                connection.end_download(EdgeFrame::Detach, &mut self.links);
                 connection.final_attach = Some(download.create_final_attach());
+                connection.has_open_descriptor = !is_final;
                 connection.download = Some(Box::new(download));
             }
             OriginFrame::Descriptor { .. }
@@ -349,6 +366,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 return Err(FrameError::Malformed);
             }
         }
+        // The home's later records belong to other responses.
+        if connection.has_all_records() && !connection.can_move_freely() {
+            connection.end_download(EdgeFrame::Detach, &mut self.links);
+        }
         connection.phase = Phase::Relaying;
         self.output.schedule(index, connection);
         if connection.is_readable {
@@ -359,6 +380,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
 
     fn handle_close(&mut self, index: usize, link_index: usize, reason: CloseReason, now: Instant) {
         let connection = &mut self.connections[index];
+        if reason == CloseReason::Finished {
+            connection.leave_release_to_home();
+        }
         connection.route = None;
         let is_accepting = self.links[link_index].is_accepting();
         // A draining origin may end a download that has all its tags but not its content. Another origin
@@ -427,18 +451,19 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let connection = &mut self.connections[index];
         connection.end_download(EdgeFrame::Detach, &mut self.links);
         if connection.queue.is_empty() {
-            connection.phase = Phase::Lingering;
-            connection.progress_time = now;
-            connection.input_limit = connection.input_limit.saturating_add(MAX_DISCARDED_LENGTH);
-            connection.socket.shut_down_output();
+            connection.end_output(now);
             self.read_client(index, now);
-        } else {
-            connection.phase = Phase::Flushing;
+        } else if !matches!(
+            std::mem::replace(&mut connection.phase, Phase::Flushing),
+            Phase::Flushing
+        ) {
+            connection.queue.discard_incomplete_response();
         }
     }
 
     fn close_connection(&mut self, index: usize, outcome: Outcome) {
         let mut connection = self.connections.remove(index);
+        connection.leave_release_to_home();
         connection.leave_route(EdgeFrame::Close, &mut self.links);
         connection.end_download(EdgeFrame::Close, &mut self.links);
         if let Some(attach) = connection.final_attach.take() {

@@ -1,4 +1,7 @@
 //! Moves downloads between origins. The previous origin stays in use until the next has accepted.
+//!
+//! A connection that leaves its home with an open descriptor ends after that response, so it leaves only
+//! a home that has failed.
 
 use std::time::{Duration, Instant};
 
@@ -52,7 +55,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let holders = holders.into_iter().map(|(holder, _)| holder);
         let rebalancer = Rebalancer::new(holders.collect(), is_concentrated);
         for index in 0..self.connections.capacity() {
-            let Some(connection) = self.connections.get(index) else {
+            let Some(connection) =
+                (self.connections.get(index)).filter(|connection| connection.can_move_freely())
+            else {
                 continue;
             };
             let (Some(download), Some(route)) = (&connection.download, connection.route) else {
@@ -98,6 +103,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 }
                 self.update_download(index, now);
             }
+            // Complete responses may be queued before this one.
+            OriginFrame::Close(_) if connection.has_open_descriptor => {
+                connection.fail_attach();
+                self.finish_connection(index, now);
+            }
             OriginFrame::Close(_) => self.close_connection(index, Outcome::OriginAborted),
             _ => return Err(FrameError::Malformed),
         }
@@ -115,9 +125,13 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Returns when the download's next timer expires.
     fn advance_move(&mut self, index: usize, now: Instant) -> Option<Instant> {
         let connection = self.connections.get_mut(index)?;
+        let is_final = connection.download.as_ref()?.is_final;
+        // Without close_notify, only the end of the output keeps the client from sending a request.
         if connection.has_all_records()
             && connection.queue.is_empty()
-            && !(connection.route).is_some_and(|route| self.links[route.link_index].is_accepting())
+            && !(is_final
+                && (connection.route)
+                    .is_some_and(|route| self.links[route.link_index].is_accepting()))
         {
             connection.leave_route(EdgeFrame::Close, &mut self.links);
             self.finish_connection(index, now);
@@ -137,8 +151,17 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let link = (connection.route).map(|route| &self.links[route.link_index]);
         let is_evacuated = link.is_some_and(|link| self.is_evacuated(link));
         let connection = &mut self.connections[index];
+        let can_move_freely = connection.can_move_freely();
         let download = connection.download.as_mut()?;
         let cause = match link.map(|link| (link, link.liveness)) {
+            // The descriptor pins the blob at every holder until this edge releases it.
+            _ if !is_final && download.has_all_records() => return None,
+            Some((_, liveness))
+                if !can_move_freely && (liveness < Liveness::Silent || !spare_time.is_zero()) =>
+            {
+                download.reset_retry_state();
+                return None;
+            }
             // One lost packet can cause this state.
             Some((_, Liveness::Unresponsive)) if !spare_time.is_zero() => return None,
             Some((_, Liveness::Responsive)) if is_evacuated && !download.has_all_records() => {
@@ -192,9 +215,22 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         if std::mem::take(&mut download.failed_links).is_empty() {
             return None;
         }
+        if connection
+            .route
+            .is_none_or(|route| self.links[route.link_index].liveness >= Liveness::Silent)
+            && download.fall_back()
+        {
+            connection.final_attach = Some(download.create_final_attach());
+            return self.advance_move(index, now);
+        }
+        download.has_failed_round = true;
         let is_lost =
             (download.first_refusal_time).is_some_and(|time| now >= time + REFUSAL_TIMEOUT);
-        if is_lost && (connection.queue.is_empty() || download.has_all_records()) {
+        if is_lost
+            && (connection.queue.is_empty()
+                || download.has_all_records()
+                || connection.queue.discard_incomplete_response())
+        {
             self.finish_connection(index, now);
             return None;
         }

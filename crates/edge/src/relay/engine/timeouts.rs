@@ -120,6 +120,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             };
             connection.send_credit(&mut self.links, now);
             connection.poll_progress(now);
+            connection.poll_shutdown(now);
             if now - connection.progress_time
                 >= connection.get_timeout(&self.config).min(max_timeout)
             {
@@ -151,10 +152,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     self.close_connection(index, Outcome::Refused);
                 }
             } else if link.liveness >= Liveness::Silent
-                && connection.download.is_none()
+                && !connection.expects_holder()
                 && !connection.check_established_download(link.input_time)
                 && is_closing
-                && connection.queue.is_empty()
+                && (connection.queue.is_empty() || connection.queue.discard_incomplete_response())
             {
                 metrics::FAILOVER_CLOSES.inc();
                 connection.leave_route(EdgeFrame::Close, &mut self.links);

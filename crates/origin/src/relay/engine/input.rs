@@ -4,8 +4,8 @@ use std::{mem, net::SocketAddr, time::Instant};
 
 use slotmap::Key;
 use splitkey_link::frame::{
-    Attach, CloseReason, ConnectionId, EdgeFrame, LINK_ID, OriginFrame, PACKING_PING_FLAG,
-    PADDING_PING_FLAG, ReadTime, is_outdated_ping,
+    Attach, CloseReason, ConnectionId, EdgeFrame, LINK_ID, OPEN_DESCRIPTOR_PING_FLAG, OriginFrame,
+    PACKING_PING_FLAG, PADDING_PING_FLAG, ReadTime, is_outdated_ping,
 };
 
 use super::{Engine, LinkIndex};
@@ -46,6 +46,7 @@ impl Engine {
                     if is_outdated_ping(value) {
                         return Err(LinkError::OutdatedEdge);
                     }
+                    link.peer.accepts_open_descriptors |= value & OPEN_DESCRIPTOR_PING_FLAG != 0;
                     if value & PACKING_PING_FLAG != 0 {
                         link.peer.literal_encoder.get_or_insert_default();
                     }
@@ -126,7 +127,7 @@ impl Engine {
     /// Whether a connection is in its handshake, or awaits a request that its client would not repeat.
     pub(in crate::relay) fn expects_request(&mut self) -> bool {
         self.connections.values_mut().any(|(_, connection)| {
-            !connection.has_descriptor()
+            !connection.is_attached()
                 && (connection.get_established()).is_none_or(|state| state.expects_request())
         })
     }

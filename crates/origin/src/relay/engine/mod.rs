@@ -189,6 +189,7 @@ impl Engine {
             identity,
             output: Default::default(),
             literal_encoder: None,
+            accepts_open_descriptors: false,
             silence_time: None,
             is_draining: false,
             controller: Default::default(),
