@@ -103,11 +103,11 @@ impl EdgeNode {
 
         let serving = listener.serve(cache.create_routes(), |_| false, |_, _, _| ());
         let mut members = control.subscribe_members();
-        let fill_context = fill_runtime.enter();
+        let (fill_context, fill_tasks) = (fill_runtime.enter(), cache.get_task_queue());
         splitkey_link::spawn_supervised(async move {
             // The revoked names arrive with the first membership snapshot.
             if members.changed().await.is_ok() {
-                serving.await;
+                fill_tasks.spawn(serving).await;
             }
         });
         drop(fill_context);
@@ -225,8 +225,7 @@ impl EdgeNode {
     }
 }
 
-/// Fills and peers' requests run on few threads, because a request passes through several tasks, and
-/// each hand-off between threads is a wake-up. They then also never delay a heartbeat.
+/// Fills and peers' requests have their own runtime, so that they never delay a heartbeat.
 fn start_fill_runtime(config: &EdgeConfig) -> std::io::Result<&'static runtime::Runtime> {
     let runtime = runtime::Builder::new_multi_thread()
         .worker_threads(

@@ -19,6 +19,7 @@ use crate::{
     credentials::Accepted,
     join::JoinServer,
     rpc::{Routes, RpcServer},
+    task_queue::spawn_task,
 };
 
 /// Anyone can start a handshake, so these limits are per source address. They allow for a whole
@@ -85,7 +86,7 @@ impl NodeListener {
                     server.clone().serve_connection(socket, permit),
                     listener.wait_for_release(),
                 );
-                tokio::spawn(async move {
+                let task = spawn_task(async move {
                     tokio::select! {
                         result = serving => if let Err(error) = result {
                             tracing::info!(%address, "link connection refused: {error:#}");
@@ -93,6 +94,7 @@ impl NodeListener {
                         () = release => {}
                     }
                 });
+                task.detach();
             }
         };
         tokio::select! {

@@ -11,6 +11,7 @@ use std::{
 };
 
 use arc_swap::ArcSwapOption;
+use bytes::Bytes;
 use prometheus::IntGauge;
 use splitkey_link::disk_space::DiskFaults;
 use splitkey_store::{Proof, RendezvousSeed, Segment};
@@ -123,7 +124,7 @@ impl DiskSet {
         &self,
         segment: (Segment, u64),
         index: usize,
-    ) -> Option<(Vec<u8>, Arc<Proof>)> {
+    ) -> Option<(Bytes, Arc<Proof>)> {
         self.find_map(|disk| disk.read_chunk(segment, index, false))
     }
 

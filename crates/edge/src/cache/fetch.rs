@@ -219,9 +219,13 @@ impl Fetch {
         source_tier: Tier,
     ) -> bool {
         self.state.lock().is_arriving |= source_tier == Tier::Fill;
+        let key = ChunkKey::new(self.unit, start);
+        let chunk = Chunk::new(key, data, proof.clone(), self.segment_id, source_tier);
+        if source_tier == Tier::Fill && !self.unit.is_excerpt() {
+            // The bytes are still in the CPU's cache, and the disk's writer then need not read them.
+            chunk.get_checksum();
+        }
         self.add_chunk(start, || {
-            let key = ChunkKey::new(self.unit, start);
-            let chunk = Chunk::new(key, data, proof.clone(), self.segment_id, source_tier);
             self.memory.insert_chunk(chunk.clone());
             chunk
         })

@@ -4,7 +4,7 @@ use std::{
     collections::HashSet,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -14,7 +14,10 @@ use quick_cache::{OptionsBuilder, Weighter};
 use splitkey_link::fill::FillUnit;
 use splitkey_store::{BlobRef, Proof};
 
-use super::metrics::Tier;
+use super::{
+    disk::{Checksum, compute_checksum},
+    metrics::Tier,
+};
 
 /// Bytes charged per chunk for its index entry, its header and its share of a proof.
 const CHUNK_OVERHEAD: u64 = 512;
@@ -33,6 +36,7 @@ pub(super) struct Chunk {
     /// Proof of the whole segment or excerpt.
     pub proof: Arc<Proof>,
     pub segment_id: u64,
+    checksum: OnceLock<Checksum>,
     source_tier: Tier,
     /// All readers so far.
     reader_count: AtomicU64,
@@ -51,6 +55,7 @@ impl Chunk {
             data: data.into(),
             proof,
             segment_id,
+            checksum: OnceLock::new(),
             source_tier,
             reader_count: 0.into(),
         })
@@ -63,6 +68,11 @@ impl Chunk {
         } else {
             self.source_tier
         }
+    }
+
+    /// Returns the checksum that the disk tier stores. The first call computes it.
+    pub fn get_checksum(&self) -> Checksum {
+        *(self.checksum).get_or_init(|| compute_checksum(self.key.blob, self.key.start, &self.data))
     }
 
     /// Returns the bytes from the blob offset `offset` to the end of the chunk.

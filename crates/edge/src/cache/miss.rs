@@ -3,7 +3,7 @@
 use std::{collections::hash_map::Entry, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use splitkey_link::fill::{FillUnit, Layout};
+use splitkey_link::fill::{ChunkBuffer, FillUnit, Layout};
 use splitkey_store::{BlobHash, Proof, RendezvousSeed, SEGMENT_SIZE, Segment};
 
 use super::{
@@ -55,7 +55,7 @@ impl Cache {
             .or_insert_with(|| Fetch::new(unit, self.0.memory.clone()))
             .clone();
         for range in Layout::in_order(unit).list_chunks() {
-            let data = content[range.start as usize..range.end as usize].to_vec();
+            let data = ChunkBuffer::copy_chunk(&content[range.start as usize..range.end as usize]);
             fetch.publish_chunk(range.start, data, &proof, Tier::Fill);
         }
         self.0.source.handle_push(&fetch);
@@ -96,7 +96,7 @@ impl Cache {
             false => Vec::new(),
         };
         if !disks.is_empty() {
-            (self.0.runtime).spawn(self.clone().read_or_fill(disks, fetch));
+            (self.0.tasks.spawn(self.clone().read_or_fill(disks, fetch))).detach();
         } else {
             let is_raised = |stage| matches!(stage, Stage::Queued(old) if request.priority < old);
             if is_new || is_raised(fetch.state.lock().stage) {
@@ -214,7 +214,8 @@ impl Cache {
             }
             let stage = std::mem::replace(&mut fetch.state.lock().stage, Stage::Dequeued);
             if let Stage::Queued(priority) = stage {
-                (self.0.runtime).spawn(self.clone().run_fill(fetch, priority, charge));
+                let fill = self.clone().run_fill(fetch, priority, charge);
+                self.0.tasks.spawn(fill).detach();
             }
         }
     }
@@ -247,8 +248,7 @@ impl Cache {
         let write = Write {
             segment: unit.segment(),
             segment_id: fetch.segment_id(),
-            chunks: chunks.iter().map(|chunk| chunk.data.clone()).collect(),
-            proof: chunks[0].proof.clone(),
+            chunks,
             is_only_copy,
         };
         let report_end = move || {

@@ -26,6 +26,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, future::poll_fn, stream};
 use parking_lot::Mutex;
 use splitkey_link::{
+    TaskQueue,
     disk_space::DiskFaults,
     fill::{CHUNK_SIZE, FillUnit},
 };
@@ -83,6 +84,7 @@ struct Inner {
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
     read_ahead_budget: Arc<read_ahead::Budget>,
+    tasks: TaskQueue,
     runtime: Handle,
 }
 
@@ -106,8 +108,14 @@ impl Cache {
             takedowns: Default::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
             read_ahead_budget: read_ahead::Budget::new(config.memory_size.0),
+            tasks: TaskQueue::start()?,
             runtime: Handle::current(),
         })))
+    }
+
+    /// Returns the queue of the fills. Serving [`Self::create_routes`] in it saves hand-offs between threads.
+    pub fn get_task_queue(&self) -> TaskQueue {
+        self.0.tasks.clone()
     }
 
     /// Creates a reader without allocation or I/O. `range` bounds its fills.

@@ -8,13 +8,10 @@ use std::{
 };
 
 use mio::{Events, Interest, Poll, Token, unix::SourceFd};
-use rustix::{
-    event::{EventfdFlags, eventfd},
-    time::{
-        Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create,
-        timerfd_settime,
-    },
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
+use splitkey_link::WakeEvent;
 
 pub(super) const WAKE_TOKEN: usize = usize::MAX;
 pub(super) const TIMER_TOKEN: usize = WAKE_TOKEN - 1;
@@ -23,7 +20,7 @@ pub(super) const TIMER_TOKEN: usize = WAKE_TOKEN - 1;
 pub(super) struct Registry {
     all: mio::Registry,
     urgent: mio::Registry,
-    wake_event: OwnedFd,
+    wake_event: WakeEvent,
 }
 
 impl Registry {
@@ -55,8 +52,7 @@ impl Registry {
 
     /// Causes an event with [`WAKE_TOKEN`].
     pub fn wake_poller(&self) {
-        rustix::io::write(&self.wake_event, &1_u64.to_ne_bytes())
-            .expect("an eventfd is always writable");
+        self.wake_event.signal();
     }
 }
 
@@ -79,7 +75,7 @@ impl Poller {
         let registry = Registry {
             all: poller.all.registry().try_clone()?,
             urgent: poller.urgent.registry().try_clone()?,
-            wake_event: eventfd(0, EventfdFlags::CLOEXEC)?,
+            wake_event: WakeEvent::create()?,
         };
         registry.register_urgent(&poller.timer, TIMER_TOKEN, Interest::READABLE)?;
         registry.register_urgent(&registry.wake_event, WAKE_TOKEN, Interest::READABLE)?;

@@ -21,7 +21,7 @@ use rustix::{
     net::sockopt,
 };
 use socket2::SockRef;
-use splitkey_link::RelayStream;
+use splitkey_link::{RelayStream, WakeBatch};
 use splitkey_network::BlockList;
 use tokio::sync::{mpsc, watch};
 
@@ -218,6 +218,8 @@ impl<Source: ContentSource> Worker<Source> {
                 .min();
             poller.wait_for_events(&mut events, is_deferring, wake_time);
             let now = Instant::now();
+            // The misses of a pipeline reach the fill thread together, and share its writes.
+            let wake_batch = WakeBatch::start();
             for event in &events {
                 let is_hung_up = event.is_read_closed() || event.is_error();
                 let is_readable = event.is_readable() || is_hung_up;
@@ -243,6 +245,7 @@ impl<Source: ContentSource> Worker<Source> {
                     }
                 }
             }
+            drop(wake_batch);
             for message in messages.drain(..) {
                 self.handle_message(message, now);
             }

@@ -22,14 +22,15 @@ use tokio::{
 };
 
 use super::{
-    SegmentRequest, SegmentResponse,
+    CHUNK_SIZE, ChunkBuffer, SegmentRequest, SegmentResponse,
     cipher::{FrameCipher, FrameKind, HEADER_LENGTH, Header, TAG_LENGTH},
     distance::DISTANCE_MARGIN,
     message::{Message, Request, decode_status},
     server::QUEUED_FRAME_COUNT,
 };
 use crate::{
-    ClientStream, Credentials, Endpoint, Protocol, Role, rpc::Error, tcp_option::get_tcp_info,
+    ClientStream, Credentials, Endpoint, Protocol, Role, rpc::Error, task_queue::spawn_task,
+    tcp_option::get_tcp_info,
 };
 
 /// Takes small frames in one read. The rest of a longer payload is read in place.
@@ -164,7 +165,7 @@ impl Client {
         let (sender, mut commands): (Commands, _) = mpsc::unbounded_channel();
         let credentials = self.0.credentials.clone();
         let pool = Arc::downgrade(&self.0);
-        tokio::spawn(async move {
+        let task = spawn_task(async move {
             let connection = Connection::default();
             let error = match Box::pin(credentials.connect(&endpoint, role, Protocol::Fill)).await {
                 Err(error) => Error::Connect(error.to_string()),
@@ -189,6 +190,7 @@ impl Client {
                 let _ = sender.try_send(Err(error.clone()));
             }
         });
+        task.detach();
         sender
     }
 }
@@ -300,25 +302,26 @@ impl Connection {
     ) -> io::Result<()> {
         let mut socket = BufReader::with_capacity(READ_BUFFER_SIZE, socket);
         loop {
-            let (mut header, mut tag) = ([0; HEADER_LENGTH], [0; TAG_LENGTH]);
+            let mut header = [0; HEADER_LENGTH];
             socket.read_exact(&mut header).await?;
             let header = Header::decode(header)?;
-            let mut payload =
-                Vec::with_capacity(header.payload_length).limit(header.payload_length);
-            while payload.has_remaining_mut() {
-                if socket.read_buf(&mut payload).await? == 0 {
-                    return Err(io::ErrorKind::UnexpectedEof.into());
-                }
-                self.silent_seconds.store(0, Relaxed);
-            }
-            socket.read_exact(&mut tag).await?;
-            let mut payload = payload.into_inner();
-            cipher.open_frame(header, &mut payload, &tag)?;
+            let length = header.payload_length;
+            let payload = if length == CHUNK_SIZE as usize {
+                let mut buffer = ChunkBuffer::allocate();
+                let tag = self.read_payload(&mut socket, &mut buffer[..]).await?;
+                cipher.open_frame(header, &mut buffer, &tag)?;
+                Bytes::from(buffer)
+            } else {
+                let mut buffer = Vec::with_capacity(length);
+                let tag = (self.read_payload(&mut socket, (&mut buffer).limit(length))).await?;
+                cipher.open_frame(header, &mut buffer, &tag)?;
+                Bytes::from(buffer)
+            };
             let Some(sender) = self.take_sender(header)? else {
                 continue;
             };
             let piece = match header.kind {
-                FrameKind::Data { first_chunk_index } => Ok((first_chunk_index, payload.into())),
+                FrameKind::Data { first_chunk_index } => Ok((first_chunk_index, payload)),
                 FrameKind::End => match decode_status(&payload) {
                     Some((status, _)) if status.is_success() => continue,
                     Some((status, message)) => Err(Error::Status { status, message }),
@@ -327,6 +330,23 @@ impl Connection {
             };
             let _ = sender.send(piece).await;
         }
+    }
+
+    /// Fills `payload`, and returns the tag that follows it.
+    async fn read_payload(
+        &self,
+        socket: &mut (impl AsyncRead + Unpin),
+        mut payload: impl BufMut,
+    ) -> io::Result<[u8; TAG_LENGTH]> {
+        while payload.has_remaining_mut() {
+            if socket.read_buf(&mut payload).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.silent_seconds.store(0, Relaxed);
+        }
+        let mut tag = [0; TAG_LENGTH];
+        socket.read_exact(&mut tag).await?;
+        Ok(tag)
     }
 
     /// Returns `None` for a ping, and for a request that was cancelled.

@@ -1,5 +1,6 @@
 //! Requests for segments, which origins and edges both answer, and prefetch requests.
 
+mod chunk_buffer;
 mod cipher;
 mod client;
 pub mod distance;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_store::{Segment, align_to_groups};
 
 pub use self::{
+    chunk_buffer::ChunkBuffer,
     client::Client,
     message::{HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
     pacing::WriteLimiter,

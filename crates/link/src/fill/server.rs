@@ -22,10 +22,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, mpsc},
     time::{Instant, timeout},
 };
-use tokio_util::{
-    codec::{FramedRead, LengthDelimitedCodec},
-    task::AbortOnDropHandle,
-};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::{
     CHUNK_SIZE,
@@ -36,6 +33,7 @@ use super::{
 use crate::{
     ServerStream,
     rpc::{Rejection, create_timeout_rejection},
+    task_queue::{TaskHandle, spawn_task},
 };
 
 /// A proof and its first chunk, which then share a write.
@@ -68,7 +66,7 @@ struct Connection {
     messages: FramedRead<ServerStream, LengthDelimitedCodec>,
     cipher: FrameCipher,
     /// Each is a task, so that a peer that does not read cannot suspend it inside a shared queue.
-    responses: HashMap<u32, AbortOnDropHandle<()>>,
+    responses: HashMap<u32, TaskHandle>,
     /// Requests minus cancellations. The limits on requests then also bound cancellations.
     uncancelled_count: u64,
     frame_sender: mpsc::Sender<Frame>,
@@ -149,8 +147,8 @@ impl Connection {
                 Ok(response) => {
                     let (length, frames) = (request.get_response_length(), &self.frame_sender);
                     let task =
-                        tokio::spawn(send_response(request_id, response, length, frames.clone()));
-                    (self.responses).insert(request_id, AbortOnDropHandle::new(task));
+                        spawn_task(send_response(request_id, response, length, frames.clone()));
+                    (self.responses).insert(request_id, task);
                 }
                 Err(rejection) => {
                     let payload = encode_status(&rejection);

@@ -3,6 +3,7 @@
 //! Files are never synced. A read verifies what it returns, so a segment that is torn by a power
 //! loss, truncated or rotted is erased and counts as a miss.
 
+mod direct_write;
 mod index;
 mod misnamed_records;
 mod reads;
@@ -22,12 +23,12 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use bytes::Bytes;
 use bytesize::ByteSize;
 use parking_lot::{Mutex, RwLock};
 use splitkey_store::{Proof, Segment, check_format_version};
 use tokio::runtime::Handle;
 
-pub(super) use self::write::{EndReport, Write};
 use self::{
     index::Index,
     reads::DiskReads,
@@ -35,6 +36,10 @@ use self::{
     storage::{Location, PackId, Storage},
     takedowns::DiskTakedowns,
     write::WriteQueue,
+};
+pub(super) use self::{
+    record::{Checksum, compute_checksum},
+    write::{EndReport, Write},
 };
 use super::{CHUNK_SIZE, metrics::METRICS};
 
@@ -143,7 +148,7 @@ impl DiskTier {
         (segment, segment_id): (Segment, u64),
         index: usize,
         may_wait: bool,
-    ) -> Option<(Vec<u8>, Arc<Proof>)> {
+    ) -> Option<(Bytes, Arc<Proof>)> {
         if may_wait {
             self.pack_scan.wait();
         }
@@ -209,7 +214,7 @@ impl DiskTier {
         stored: &StoredSegment,
         location: Location,
         index: usize,
-    ) -> io::Result<(Vec<u8>, Arc<Proof>)> {
+    ) -> io::Result<(Bytes, Arc<Proof>)> {
         if stored.segment.size() <= CHUNK_SIZE {
             return stored.read_only_chunk();
         }

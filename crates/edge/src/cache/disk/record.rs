@@ -8,12 +8,13 @@ use std::{
 };
 
 use bytes::Bytes;
+use splitkey_link::fill::ChunkBuffer;
 use splitkey_store::{BlobRef, Proof, Segment};
 use twox_hash::XxHash3_64;
 
-use crate::cache::CHUNK_SIZE;
+use crate::cache::{CHUNK_SIZE, memory::Chunk};
 
-type Checksum = [u8; 8];
+pub(in crate::cache) type Checksum = [u8; 8];
 
 /// What follows a segment's content.
 pub(super) struct Trailer {
@@ -29,12 +30,9 @@ impl Trailer {
     }
 
     /// `chunks` are all those of `segment`.
-    pub fn encode(segment: &Segment, chunks: &[Bytes], proof: &Proof) -> Vec<u8> {
-        let offsets = segment.range().step_by(CHUNK_SIZE as usize);
-        let mut trailer: Vec<_> = (chunks.iter().zip(offsets))
-            .flat_map(|(chunk, offset)| compute_checksum(segment.blob, offset, chunk))
-            .collect();
-        trailer.extend_from_slice(&proof.encode(&segment.range()));
+    pub fn encode(segment: &Segment, chunks: &[Arc<Chunk>]) -> Vec<u8> {
+        let mut trailer = Vec::from_iter(chunks.iter().flat_map(|chunk| chunk.get_checksum()));
+        trailer.extend_from_slice(&chunks[0].proof.encode(&segment.range()));
         trailer
     }
 
@@ -74,7 +72,7 @@ impl StoredSegment<'_> {
     }
 
     /// Returns chunk `index` of the segment, if it matches its checksum.
-    pub fn read_chunk(&self, trailer: &Trailer, index: usize) -> io::Result<Vec<u8>> {
+    pub fn read_chunk(&self, trailer: &Trailer, index: usize) -> io::Result<Bytes> {
         let offset = index as u64 * CHUNK_SIZE;
         let data = self.read_range(offset, CHUNK_SIZE.min(self.segment.size() - offset))?;
         trailer.check_chunk(index, &data)?;
@@ -82,7 +80,7 @@ impl StoredSegment<'_> {
     }
 
     /// Reads and checks a segment of one chunk, with one system call.
-    pub fn read_only_chunk(&self) -> io::Result<(Vec<u8>, Arc<Proof>)> {
+    pub fn read_only_chunk(&self) -> io::Result<(Bytes, Arc<Proof>)> {
         let size = self.segment.size();
         let mut data = self.read_range(0, size + Trailer::get_size(&self.segment))?;
         let trailer = Trailer::decode(self.segment, &data[size as usize..])?;
@@ -91,24 +89,41 @@ impl StoredSegment<'_> {
         Ok((data, trailer.proof))
     }
 
+    #[allow(unsafe_code)]
+    fn read_range(&self, offset: u64, length: u64) -> io::Result<Bytes> {
+        if length == CHUNK_SIZE {
+            let mut data = ChunkBuffer::allocate();
+            // SAFETY: `data` has `length` bytes.
+            unsafe { self.read_exact(offset, data.as_mut_ptr(), data.len())? };
+            return Ok(data.into());
+        }
+        let mut data = Vec::with_capacity(length as usize);
+        // SAFETY: `data` has capacity for `length` bytes, which a successful read initializes.
+        unsafe {
+            self.read_exact(offset, data.as_mut_ptr(), length as usize)?;
+            data.set_len(length as usize);
+        }
+        Ok(data.into())
+    }
+
     /// Reads into uninitialized memory, which rustix's `preadv2` cannot do. A regular file gives a
     /// short read only at its end, at an error, or where `RWF_NOWAIT` stops it.
+    ///
+    /// # Safety
+    /// `output` must be valid for writes of `length` bytes.
     #[allow(unsafe_code)]
-    fn read_range(&self, offset: u64, length: u64) -> io::Result<Vec<u8>> {
-        let mut data = Vec::<u8>::with_capacity(length as usize);
+    unsafe fn read_exact(&self, offset: u64, output: *mut u8, length: usize) -> io::Result<()> {
         let buffer = libc::iovec {
-            iov_base: data.as_mut_ptr().cast(),
-            iov_len: length as usize,
+            iov_base: output.cast(),
+            iov_len: length,
         };
         let (descriptor, offset) = (self.file.as_raw_fd(), self.offset + offset);
-        // SAFETY: `buffer` lies within the allocation of `data`.
+        // SAFETY: the caller guarantees that `buffer` is writable.
         let result = unsafe { libc::preadv2(descriptor, &buffer, 1, offset as _, self.read_flags) };
-        if u64::try_from(result).map_err(|_| io::Error::last_os_error())? != length {
+        if usize::try_from(result).map_err(|_| io::Error::last_os_error())? != length {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        // SAFETY: the kernel has initialized `length` bytes.
-        unsafe { data.set_len(length as usize) };
-        Ok(data)
+        Ok(())
     }
 }
 
@@ -118,7 +133,7 @@ fn get_checksums_size(segment: &Segment) -> usize {
 
 /// Detects damage to a chunk that BLAKE3 verified before it was written, at a fraction of the cost.
 /// The seed binds the chunk to its blob and offset, so a misplaced chunk fails too.
-fn compute_checksum(blob: BlobRef, offset: u64, data: &[u8]) -> Checksum {
+pub(in crate::cache) fn compute_checksum(blob: BlobRef, offset: u64, data: &[u8]) -> Checksum {
     XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot_with_seed(offset, &blob.hash.0), data)
         .to_le_bytes()
 }

@@ -34,6 +34,8 @@ use rustix::{
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
+use super::direct_write::{get_padded_length, write_records};
+
 const MAX_PACK_SIZE: u32 = 128 << 20;
 const SLOT_COUNT: u16 = 1024;
 const SLOT_SIZE: usize = 16;
@@ -204,20 +206,13 @@ impl Storage {
     /// `buffer` is scratch space.
     pub fn append_records(
         &self,
-        records: &[(u64, &[Bytes])],
+        records: &[(u64, Vec<Bytes>)],
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<Location>> {
-        let get_length = |parts: &[Bytes]| {
-            (parts.iter().map(Bytes::len).sum::<usize>()).next_multiple_of(BLOCK_SIZE)
-        };
-        let buffer_start = align_buffer(
-            buffer,
-            records.iter().map(|(_, parts)| get_length(parts)).sum(),
-        );
         let (file, start) = self.take_tail()?;
         let (mut tail, mut locations) = (start, Vec::new());
-        for &(segment_id, parts) in records {
-            let length = get_length(parts) as u32;
+        for &(segment_id, ref parts) in records {
+            let length = get_padded_length(parts) as u32;
             if tail.slot_index == SLOT_COUNT || tail.offset + length > MAX_PACK_SIZE {
                 break;
             }
@@ -226,9 +221,6 @@ impl Storage {
                 length,
                 ..tail
             });
-            let buffer_end = buffer.len() + length as usize;
-            parts.iter().for_each(|part| buffer.extend_from_slice(part));
-            buffer.resize(buffer_end, 0);
             (tail.slot_index, tail.offset) = (tail.slot_index + 1, tail.offset + length);
         }
         // The slots come first, so that another process never finds this content without them.
@@ -237,7 +229,8 @@ impl Storage {
             file.write_all_at(&table, start.get_slot_offset())?;
             // The content is in the memory tier, so it bypasses the page cache where that is possible.
             let _ = fcntl_setfl(&file, OFlags::DIRECT);
-            file.write_all_at(&buffer[buffer_start..], start.offset.into())
+            let parts = (records[..locations.len()].iter()).map(|(_, parts)| &parts[..]);
+            write_records(&file, start.offset.into(), parts, buffer)
         });
         if result.is_ok() {
             self.add_references(start.pack_id, locations.len());
@@ -526,13 +519,4 @@ fn is_absence(error: &io::Error) -> bool {
 
 fn list_directory(path: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(path).into_iter().flatten().flatten()
-}
-
-/// Leaves only padding in `buffer`, so that `length` appended bytes are aligned for `O_DIRECT`.
-/// Returns the padding's length.
-fn align_buffer(buffer: &mut Vec<u8>, length: usize) -> usize {
-    buffer.clear();
-    buffer.reserve(length + BLOCK_SIZE);
-    buffer.resize(buffer.as_ptr().addr().wrapping_neg() % BLOCK_SIZE, 0);
-    buffer.len()
 }

@@ -8,10 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use splitkey_store::{Proof, SEGMENT_SIZE, Segment};
+use splitkey_store::{SEGMENT_SIZE, Segment};
 
 use super::{DiskTier, record::Trailer, storage::Location};
-use crate::cache::metrics::METRICS;
+use crate::cache::{memory::Chunk, metrics::METRICS};
 
 /// Bytes evicted from each shard when a write finds the file system full.
 const FULL_DISK_EVICTION_SIZE: u64 = 4 * SEGMENT_SIZE;
@@ -28,10 +28,17 @@ pub(in crate::cache) struct Write {
     pub segment: Segment,
     pub segment_id: u64,
     /// All chunks of the segment.
-    pub chunks: Vec<Bytes>,
-    pub proof: Arc<Proof>,
+    pub chunks: Vec<Arc<Chunk>>,
     /// No other edge is known to have the segment.
     pub is_only_copy: bool,
+}
+
+impl Write {
+    fn list_record_parts(&self) -> Vec<Bytes> {
+        let trailer = Trailer::encode(&self.segment, &self.chunks);
+        let chunks = self.chunks.iter().map(|chunk| chunk.data.clone());
+        chunks.chain([trailer.into()]).collect()
+    }
 }
 
 #[derive(Default)]
@@ -114,10 +121,10 @@ impl DiskTier {
         self.pack_scan.wait();
         let mut buffer = Vec::new();
         let take_batch = || self.write_queue.lock().take_batch();
-        while let Some(Batch { id, mut writes }) = take_batch() {
+        while let Some(Batch { id, writes }) = take_batch() {
             let locations = match self.is_read_only() {
                 true => Vec::new(),
-                false => self.write_batch(&mut writes, &mut buffer),
+                false => self.write_batch(&writes, &mut buffer),
             };
             let reports = self.write_queue.lock().batch_reports.remove(&id);
             // A takedown, in this process or in its successor, may have passed while the disk hung.
@@ -141,12 +148,8 @@ impl DiskTier {
     }
 
     /// Returns the records that it has stored.
-    fn write_batch(&self, batch: &mut [Write], buffer: &mut Vec<u8>) -> Vec<Location> {
-        for write in &mut *batch {
-            let trailer = Trailer::encode(&write.segment, &write.chunks, &write.proof);
-            write.chunks.push(trailer.into());
-        }
-        let mut remaining = Vec::from_iter(&*batch);
+    fn write_batch(&self, batch: &[Write], buffer: &mut Vec<u8>) -> Vec<Location> {
+        let mut remaining = Vec::from_iter(batch);
         remaining.retain(|write| !self.contains(write.segment_id));
         let mut stored = Vec::new();
         let mut result = self.append_writes(&mut remaining, &mut stored, buffer);
@@ -176,7 +179,8 @@ impl DiskTier {
         buffer: &mut Vec<u8>,
     ) -> io::Result<()> {
         while !writes.is_empty() {
-            let records = (writes.iter()).map(|write| (write.segment_id, &write.chunks[..]));
+            let records =
+                (writes.iter()).map(|write| (write.segment_id, write.list_record_parts()));
             let locations = self
                 .storage
                 .append_records(&Vec::from_iter(records), buffer)?;
