@@ -77,6 +77,7 @@ seen once) and T (faults of the tests).
 
 - [The catalog's tree](catalog-tree.md)
 - [The catalog on disk](catalog-on-disk.md)
+- [The index of retained blobs](blob-index.md)
 - [Publishes by prefix, takedowns and failed publishes](several-archives.md)
 - [Keeping one archive from harming another](archive-isolation.md)
 - [Archives as records](archives.md)

@@ -33,3 +33,17 @@ random first leader, so an old disk that returns counts as diverged.
 
 - The first version wrote the snapshot but left the log's disk condition at "empty", and recovery refused it.
 - `--revoke` first stored the bare name, which revokes only an edge. The test's revoked publisher could still publish.
+
+## A catalog in pages
+
+In [format 7](catalog-on-disk.md) the snapshot was a stream of every page, which `backup` and `restore` held in memory: 15 GB at 100 million paths, each night.
+
+| Option | Result |
+|---|---|
+| A lease on a manifest, and requests that name it | Not built: a table with an expiry on the origin, and a lease is lost on a failover |
+| **One request whose body continues with the hashes that the client lacks** | Chosen. The origin holds the state as long as the request lasts, and a repeated one continues from the pages that have arrived |
+| Keep the flat file, and copy unchanged pages from the old one | Not built: every run rewrites all of it |
+| **The origins' page store in the backup** | Chosen. SQLite writes in place, so a run first copies a database that has a second hard link |
+
+A page that the store has is not read, so only `--verify` finds all damage. It then fills a new store, because one damaged page can hide others.
+A backup with content still lists every retained blob in memory, and makes one `stat` for each.

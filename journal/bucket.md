@@ -34,8 +34,7 @@ that a location still names. Only `ReleaseBlobs` removes locations, and it is co
 No clock decides safety. `store.deletion_delay` uses one, because without it the rewriting of packs would break a backup of the catalog within minutes,
 even for files that never changed.
 
-**A round still visits every retained blob**, as the audit that it replaces did, but only on the leader. Reference counts would make it proportional to the
-changes; `plan_removals` is the one function to replace.
+A round examines only the objects that [the index of retained blobs](blob-index.md) points to, and a slice of the others.
 
 The scrub only lists by default. Reading at the local default of 16 MiB/s would be 1.4 TB of billed traffic a day, and a pass over 500 TB would take a year.
 

@@ -94,9 +94,5 @@ workload's paths stay cached; `tests/regressions/storage/test_catalog_on_disk.py
 
 ## Not done
 
-- **An index of retained blobs.** Audits, the scrub, the bucket's collection and the index of published blobs still scan, at about 1 µs a path. The index must stay out of `Commit`, which
-  cannot make a million random insertions. A paged map suits it badly too: each batch of random keys rewrites most leaves. A local table, updated from the differences of
-  consecutive versions, is the plan.
-- **Backups** download every page, and hold them in memory. They can use the catch-up's requests once the origin can lease a manifest to a client.
 - **Open publications** keep their batches and drafts in memory. Storing drafts needs the symlink maps in pages first.
 - **Applying an entry reads its pages one by one**, and barriers wait meanwhile. They could be read in parallel when the entry is appended.

@@ -44,8 +44,18 @@ pub async fn request_body(
     route: Route,
     message: &(impl Serialize + ?Sized),
 ) -> Result<Body, rpc::Error> {
+    exchange_bodies(client, origin, route, encode_message(message).into()).await
+}
+
+/// Like [`request_body`]. `body` may continue while the response is read.
+pub async fn exchange_bodies(
+    client: &rpc::Client,
+    origin: &Endpoint,
+    route: Route,
+    body: Body,
+) -> Result<Body, rpc::Error> {
     let request = http::Request::post(route.path)
-        .body(encode_message(message).into())
+        .body(body)
         .expect("path is a valid URI");
     Ok(client
         .send(origin, Role::Origin, request)
@@ -91,6 +101,14 @@ pub async fn receive_body<T: Send + 'static>(
         result = spawn_transfer(|| read_body(Body::from_stream(receiver))) => result?,
         never = forward_chunks => never,
     }
+}
+
+/// Returns a body with an empty header, and a writer of its content. The writer blocks.
+pub fn create_body_writer() -> (Body, impl Write + Send + 'static) {
+    let (sender, mut receiver) = mpsc::channel(8);
+    let header = futures::stream::iter([Ok(Bytes::from_static(&[0; 4]))]);
+    let chunks = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+    (Body::from_stream(header.chain(chunks)), BodyWriter(sender))
 }
 
 struct BodyWriter(mpsc::Sender<io::Result<Bytes>>);

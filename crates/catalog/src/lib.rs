@@ -6,9 +6,10 @@ mod consensus;
 pub mod state;
 
 pub use consensus::{
-    BarrierHandle, BarrierSchedule, BlobCheckRequest, Catalog, ClusterView, ConsensusConfig,
-    DeclareLost, FreshState, LogHistory, OriginMember, ProposeError, RestorePurpose, StateVersion,
-    Unavailable, admin, fetch_awaited_origins, restore_catalog,
+    BarrierHandle, BarrierSchedule, BlobCheckRequest, BlobIndex, Catalog, ClusterView,
+    ConsensusConfig, DeclareLost, FreshState, LogHistory, OriginMember, ProposeError,
+    ReleasedBlobs, RestorePurpose, RetainedBlobs, StateVersion, Unavailable, admin,
+    fetch_awaited_origins, restore_catalog,
 };
 pub use splitkey_pages::{
     CacheMiss, ReadError, batch_lookups, catch_async_read_error, catch_read_error, read_cached,

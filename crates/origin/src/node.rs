@@ -220,7 +220,7 @@ impl OriginNode {
         let edge_routes = fleet.create_routes(admission.clone()).merge(fill::router(
             store.clone(),
             admission.clone(),
-            catalog.subscribe(),
+            &catalog,
             sent_blobs.clone(),
             edge_distances,
         ));

@@ -12,7 +12,11 @@ use std::{
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use rustc_hash::FxHashSet;
 
-use crate::{PageHash, PageStore, database::Database, record::split_record};
+use crate::{
+    PageHash, PageStore,
+    database::{Database, Row},
+    record::split_record,
+};
 
 /// A smaller store is not worth a collection.
 const MIN_GARBAGE_PAGE_COUNT: u64 = 4096;
@@ -103,6 +107,29 @@ impl PageStore {
         result
     }
 
+    /// Brings the database's indexes, about 2% of its size, into the kernel's cache. A page then costs one
+    /// disk read instead of up to three. [`Self::stop_collections`] ends it. Blocks.
+    pub fn preload_indexes(&self) -> io::Result<()> {
+        let Some(database) = &self.database else {
+            return Ok(());
+        };
+        database.preload_inner_nodes(|| self.collector.check_cancellation())?;
+        self.visit_rows(database, |_| {})
+    }
+
+    fn visit_rows(&self, database: &Database, mut visit: impl FnMut(Row)) -> io::Result<()> {
+        let mut last_hash = None;
+        loop {
+            self.collector.check_cancellation()?;
+            let rows = database.list_rows(last_hash, BATCH_LENGTH as u32)?;
+            let Some(last_row) = rows.last() else {
+                return Ok(());
+            };
+            last_hash = Some(last_row.hash);
+            rows.into_iter().for_each(&mut visit);
+        }
+    }
+
     fn mark_pages(&self, mut pending: Vec<PageHash>) -> io::Result<FxHashSet<u128>> {
         let mut marked = FxHashSet::default();
         while let Some(hash) = pending.pop() {
@@ -115,17 +142,10 @@ impl PageStore {
     }
 
     fn sweep_pages(&self, database: &Database, marked: FxHashSet<u128>) -> io::Result<usize> {
-        let (mut garbage, mut last_hash) = (Vec::new(), None);
-        loop {
-            self.collector.check_cancellation()?;
-            let rows = database.list_rows(last_hash, BATCH_LENGTH as u32)?;
-            let Some(last_row) = rows.last() else {
-                break;
-            };
-            last_hash = Some(last_row.hash);
-            garbage
-                .extend((rows.into_iter()).filter(|row| !marked.contains(&row.hash.get_prefix())));
-        }
+        let mut garbage = Vec::new();
+        self.visit_rows(database, |row| {
+            garbage.extend((!marked.contains(&row.hash.get_prefix())).then_some(row))
+        })?;
         drop(marked);
         garbage.sort_unstable_by_key(|row| Reverse(row.id));
         for batch in garbage.chunks(BATCH_LENGTH) {

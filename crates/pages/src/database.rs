@@ -25,6 +25,8 @@ use crate::{PageHash, record::describe_invalid_data};
 const FILE_NAME: &str = "pages.sqlite";
 /// Bounds the concurrent reads. Each connection takes two descriptors.
 const READER_COUNT: usize = 16;
+/// A low estimate.
+const ROWS_PER_INNER_NODE: i64 = 512;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `id` follows the order of insertion, so a parent's exceeds those of its children.
@@ -256,6 +258,27 @@ impl Database {
         self.run_query(|connection| {
             (connection.prepare_cached("SELECT 1 FROM pages WHERE hash = ?")?).exists([hash.0])
         })
+    }
+
+    /// Reads the inner nodes of the table, and with them one leaf for about each `ROWS_PER_INNER_NODE` rows.
+    /// Ends with the first error of `check_cancellation`.
+    pub fn preload_inner_nodes(
+        &self,
+        check_cancellation: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut last_id = Some(i64::MIN);
+        while let Some(id) = last_id {
+            check_cancellation()?;
+            last_id = self.run_query(|connection| {
+                let query = "SELECT id FROM pages WHERE id > ? ORDER BY id LIMIT 1";
+                let start = id.saturating_add(ROWS_PER_INNER_NODE);
+                (connection
+                    .prepare_cached(query)?
+                    .query_row([start], |row| row.get(0)))
+                .optional()
+            })?;
+        }
+        Ok(())
     }
 
     /// Returns the first `max_count` rows in the order of their hashes. Reads only the index.

@@ -18,6 +18,7 @@ mod map;
 mod record;
 mod scrub;
 mod store;
+mod store_names;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -32,4 +33,5 @@ pub use map::{Item, ItemPair, Iter, PageData, PagedMap};
 pub use record::PageHash;
 pub use scrub::PageScrub;
 pub use store::{PageStore, PinnedManifest, SavedManifest, StoreStatistics};
+pub use store_names::{format_store_name, list_stores};
 pub use transfer::Export;

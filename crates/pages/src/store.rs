@@ -151,6 +151,13 @@ impl PageStore {
         Ok(PinnedManifest { manifest, roots })
     }
 
+    /// Tells whether this store has the roots of `saved`, and with them all its pages. Blocks.
+    pub fn contains_value(&self, saved: &SavedManifest) -> io::Result<bool> {
+        (saved.manifest.list_roots()?.into_iter()).try_fold(true, |has_all, hash| {
+            Ok(has_all && self.contains_page(hash)?)
+        })
+    }
+
     /// Fails if the database is older than `saved`. Reads no page. Blocks.
     pub fn load_value<T: DeserializeOwned>(
         self: &Arc<Self>,

@@ -46,6 +46,18 @@ fn read_length_and_bytes(input: &mut impl Read) -> io::Result<Bytes> {
     }
 }
 
+fn write_message(output: &mut impl Write, message: &(impl Serialize + ?Sized)) -> io::Result<()> {
+    write_length_and_bytes(
+        output,
+        &postcard::to_vec(message).map_err(io::Error::other)?,
+    )?;
+    output.flush()
+}
+
+fn read_message<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
+    postcard::from_bytes_exact(&read_length_and_bytes(input)?).map_err(describe_invalid_data)
+}
+
 fn take_reply(mut records: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<Vec<Bytes>> {
     let (mut reply, mut length) = (Vec::new(), 0);
     while length < MAX_REPLY_LENGTH
@@ -102,6 +114,20 @@ impl Export {
     /// Answers a request of [`PageStore::pull_value`]. Blocks.
     pub fn read_records(&self, hashes: &[PageHash]) -> io::Result<Vec<Bytes>> {
         take_reply(hashes.iter().map(|hash| self.read_record(*hash)))
+    }
+
+    /// Writes the manifest, and answers the requests of [`PageStore::pull_stream`] until the last. Blocks.
+    pub fn serve_stream(&self, mut requests: impl Read, mut output: impl Write) -> io::Result<()> {
+        write_message(&mut output, &self.manifest)?;
+        while let hashes @ [_, ..] = &read_message::<Vec<PageHash>>(&mut requests)?[..] {
+            write_message(&mut output, &self.read_records(hashes)?)?;
+        }
+        Ok(())
+    }
+
+    /// Reads every page. Blocks.
+    pub fn verify_pages(&self) -> io::Result<()> {
+        self.write_stream(io::sink())
     }
 
     /// Writes each page after its children, an empty record, and the manifest. Blocks.
@@ -165,6 +191,21 @@ impl PageStore {
             fetch(hashes)
         })?;
         self.decode_manifest(manifest)
+    }
+
+    /// Like [`Self::pull_value`], from [`Export::serve_stream`]. Fails if the disk refuses the pages. Blocks.
+    pub fn pull_stream<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        mut input: impl Read,
+        mut requests: impl Write,
+    ) -> io::Result<T> {
+        let value = self.pull_value(&read_message(&mut input)?, |hashes| {
+            self.flush_full_buffer()?;
+            write_message(&mut requests, hashes)?;
+            read_message(&mut input)
+        })?;
+        write_message(&mut requests, &[] as &[PageHash])?;
+        Ok(value)
     }
 
     /// The caller has deferred the start of a collection.

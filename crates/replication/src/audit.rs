@@ -38,6 +38,24 @@ pub(super) fn prepare_deletion(
     })
 }
 
+/// Returns the number of deleted blobs. A full audit takes a new state for each slice of the store, so it
+/// never keeps a takedown waiting for long.
+async fn run_audits(replicator: &Replicator) -> anyhow::Result<usize> {
+    let mut total_count = 0;
+    loop {
+        let auditor = replicator.clone();
+        let audit = replicator.run_blocking(move |inner| {
+            let result = (inner.inventory).run_audit(|| prepare_deletion(&auditor, None));
+            (result, inner.inventory.is_full_audit_unfinished())
+        });
+        let (deleted_count, is_unfinished) = audit.await;
+        total_count += deleted_count?;
+        if !is_unfinished {
+            return Ok(total_count);
+        }
+    }
+}
+
 /// Also audits at once when disk space is short.
 pub(super) async fn audit_periodically(replicator: Replicator) {
     let mut audit_duration = Duration::ZERO;
@@ -48,15 +66,12 @@ pub(super) async fn audit_periodically(replicator: Replicator) {
             abort_abandoned_publications(&replicator).await;
         };
         let interval = replicator.0.config.audit_interval.max(MIN_AUDIT_INTERVAL);
-        let _ = timeout(interval, wait_for_early_audit).await;
+        let is_space_short = timeout(interval, wait_for_early_audit).await.is_ok();
         let started_at = Instant::now();
-        let auditor = replicator.clone();
-        let audit = replicator.run_blocking(move |inner| {
-            inner
-                .inventory
-                .run_audit(|| prepare_deletion(&auditor, None))
-        });
-        match audit.await {
+        if is_space_short {
+            (replicator.run_blocking(|inner| inner.inventory.request_full_audit())).await;
+        }
+        match run_audits(&replicator).await {
             Ok(0) => {}
             Ok(deleted_count) => tracing::info!(deleted_count, "deleted unreferenced blobs"),
             Err(error) => tracing::warn!("cannot audit the blob store: {error:#}"),

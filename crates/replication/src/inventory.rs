@@ -1,14 +1,16 @@
 //! Compares an origin's store with the catalog: which blobs are missing, and which are garbage.
 //! All methods block.
 
-use std::{io, path::PathBuf, time::Instant};
+use std::{convert::Infallible, io, ops::ControlFlow, path::PathBuf, sync::Arc, time::Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
-use splitkey_catalog::{CatalogState, catch_read_error, state::StorePhase};
+use splitkey_catalog::{
+    BlobIndex, CatalogState, RetainedBlobs, catch_read_error, state::StorePhase,
+};
 use splitkey_store::{BlobRef, BlobStore, is_small};
 
-use super::peer_holds::PeerHolds;
+use super::{audit_cursor::AuditCursor, peer_holds::PeerHolds};
 
 /// Work on millions of blobs holds the names of one of this many parts at a time.
 pub(super) const PART_COUNT: u8 = 64;
@@ -25,6 +27,9 @@ pub(super) fn get_part(blob: BlobRef) -> u8 {
 
 pub(super) struct Inventory {
     store: BlobStore,
+    index: Arc<BlobIndex>,
+    /// Held during an audit.
+    audit_cursor: Mutex<AuditCursor>,
     /// The newest state whose retained blobs are each stored or in `missing`.
     checked_state: Mutex<CatalogState>,
     /// Holds only retained blobs of `checked_state`: other origins may have deleted the rest, which
@@ -46,20 +51,6 @@ pub(super) fn abbreviate_blob(blob: BlobRef) -> u128 {
     u128::from_le_bytes(std::array::from_fn(|index| blob.hash.0[index])) ^ u128::from(blob.size)
 }
 
-/// Visits every retained blob of `state`, unless `blobs` is empty.
-pub(super) fn select_retained(
-    mut blobs: FxHashSet<BlobRef>,
-    state: &CatalogState,
-) -> FxHashSet<BlobRef> {
-    let mut retained = FxHashSet::default();
-    if !blobs.is_empty() {
-        state.visit_retained_blobs(&CatalogState::default(), |blob| {
-            retained.extend(blobs.take(&blob));
-        });
-    }
-    retained
-}
-
 pub(super) fn iter_reserved_blobs(state: &CatalogState) -> impl Iterator<Item = BlobRef> {
     (state.iter_publications())
         .flat_map(|(id, _)| state.get_reserved_blobs(id).unwrap_or_default())
@@ -67,9 +58,11 @@ pub(super) fn iter_reserved_blobs(state: &CatalogState) -> impl Iterator<Item = 
 }
 
 impl Inventory {
-    pub fn new(store: BlobStore) -> Self {
+    pub fn new(store: BlobStore, index: Arc<BlobIndex>) -> Self {
         Self {
             store,
+            audit_cursor: Mutex::new(AuditCursor::new(index.subscribe_to_releases())),
+            index,
             checked_state: Mutex::default(),
             missing: Mutex::default(),
             examination_expiry: Mutex::new(Instant::now()),
@@ -78,6 +71,36 @@ impl Inventory {
             announced_holds: PeerHolds::default(),
             queried_holds: PeerHolds::default(),
         }
+    }
+
+    /// Returns those of `blobs` that `state` retains.
+    pub fn select_retained(
+        &self,
+        blobs: impl IntoIterator<Item = BlobRef>,
+        state: &CatalogState,
+    ) -> io::Result<Vec<BlobRef>> {
+        let mut blobs = Vec::from_iter(blobs);
+        if !blobs.is_empty() {
+            let retained = self.index.get_blobs(state)?;
+            // In this order, each page of the index is read once.
+            blobs.sort_unstable();
+            blobs.retain(|blob| retained.contains(*blob));
+        }
+        Ok(blobs)
+    }
+
+    /// Returns the retained blobs of `state`, or none if they are all in the bucket.
+    pub fn get_local_blobs(&self, state: &CatalogState) -> io::Result<RetainedBlobs> {
+        match state.get_store_phase() {
+            StorePhase::Bucket => Ok(RetainedBlobs::default()),
+            _ => self.index.get_blobs(state),
+        }
+    }
+
+    /// Iterates over the retained blobs of `state` that the origins' disks must have.
+    fn iter_local_blobs(&self, state: &CatalogState) -> io::Result<impl Iterator<Item = BlobRef>> {
+        let blobs = self.get_local_blobs(state)?.iter_after(None);
+        Ok(blobs.filter(|blob| state.needs_local_copy(*blob)))
     }
 
     /// Returns those of `blobs` that are not stored. The others survive the audit in progress,
@@ -117,13 +140,10 @@ impl Inventory {
     /// first state that is not empty; later calls examine the generations added since.
     pub fn list_missing(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
         let mut checked_state = self.checked_state.lock();
-        catch_read_error(|| self.update_missing(&mut checked_state, state)).unwrap_or_else(
-            |error| {
-                // `missing` may be incomplete, so the next call lists the store again.
-                *checked_state = CatalogState::default();
-                Err(error.into())
-            },
-        )
+        let result = catch_read_error(|| self.update_missing(&mut checked_state, state));
+        // `missing` may be incomplete after an error, so the next call lists the store again.
+        (result.unwrap_or_else(|error| Err(error.into())))
+            .inspect_err(|_| *checked_state = CatalogState::default())
     }
 
     fn update_missing(
@@ -160,7 +180,7 @@ impl Inventory {
             unverified.retain(|blob| !previous.contains(blob));
             candidates.extend(previous);
         }
-        candidates.extend(select_retained(unverified, checked_state));
+        candidates.extend(self.select_retained(unverified, checked_state)?);
         candidates.retain(|blob| !self.store.contains(*blob));
         let mut missing = self.missing.lock();
         missing.extend(unlisted.into_iter().chain(candidates));
@@ -212,50 +232,64 @@ impl Inventory {
             .map(|blob| blob.map(abbreviate_blob))
             .collect::<io::Result<Vec<_>>>()?;
         listed.sort_unstable();
-        let mut unlisted = Vec::new();
-        state.visit_local_blobs(&CatalogState::default(), |blob| {
-            if listed.binary_search(&abbreviate_blob(blob)).is_err() {
-                unlisted.push(blob);
-            }
-        });
-        Ok(unlisted)
+        let is_unlisted = |blob: &BlobRef| listed.binary_search(&abbreviate_blob(*blob)).is_err();
+        Ok(self.iter_local_blobs(state)?.filter(is_unlisted).collect())
     }
 
-    /// Deletes the blobs that no generation, publication or response refers to, returns their
-    /// count, and finds retained blobs whose files have vanished. `read_state` must be a
-    /// linearizable read: its state then has every reservation made before the audit began, and
-    /// `find_missing` protects the blobs of later ones.
+    /// Makes the next audits examine every stored blob.
+    pub fn request_full_audit(&self) {
+        self.audit_cursor.lock().start_urgent_pass();
+    }
+
+    /// Tells whether the next audit should follow at once.
+    pub fn is_full_audit_unfinished(&self) -> bool {
+        self.audit_cursor.lock().is_pass_urgent()
+    }
+
+    /// Examines the released blobs and a slice of the others. Deletes those that no generation, publication
+    /// or response refers to, returns their count, and finds retained ones whose files have vanished.
+    /// `read_state` must be a linearizable read: its state then has every reservation made before the audit
+    /// began, and `find_missing` protects the blobs of later ones.
     pub fn run_audit(
         &self,
         read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
     ) -> anyhow::Result<usize> {
         // The state has every reservation of their blobs, because it is read later.
         let unreadable_packs = self.store.list_unreadable_packs();
-        self.run_with_protection(|| {
+        let mut cursor = self.audit_cursor.lock();
+        let (released, was_urgent) = (cursor.take_released_blobs(), cursor.is_pass_urgent());
+        let audit = || {
             let state = read_state()?;
-            let deleted_count = self.audit_state(&state)?;
-            self.remove_unless_needed(&unreadable_packs, &state)?;
+            let retained = self.get_local_blobs(&state)?;
+            let deleted_count = self.delete_garbage(&state, &retained, &released, &mut cursor)?;
+            if !cursor.is_pass_urgent() {
+                self.find_vanished(&state, cursor.list_retained_slice(&retained))?;
+                self.remove_unless_needed(&unreadable_packs, &state)?;
+            }
             self.store.erase_removed_blobs()?;
             Ok(deleted_count)
-        })
+        };
+        let result = self.run_with_protection(|| catch_read_error(audit)?);
+        if result.is_err() {
+            cursor.released.add_blobs(released);
+            if was_urgent {
+                cursor.start_urgent_pass();
+            }
+        }
+        result
     }
 
     /// Returns the retained or reserved blobs of `state` that are not stored and that a pack could hold.
     /// It examines each one, because [`Self::list_missing`] learns of an unreadable pack only later.
-    pub fn list_missing_small(&self, state: &CatalogState) -> Vec<BlobRef> {
-        let (mut missing, mut batch) = (Vec::new(), Vec::new());
-        state.visit_local_blobs(&CatalogState::default(), |blob| {
-            batch.extend(Some(blob).filter(is_small));
-            if batch.len() == EXAMINATION_BATCH_LENGTH {
-                missing.extend(self.store.select_absent(std::mem::take(&mut batch)));
-            }
-        });
-        batch.extend(
-            iter_reserved_blobs(state)
-                .filter(|blob| is_small(blob) && state.needs_local_copy(*blob)),
-        );
-        missing.extend(self.store.select_absent(batch));
-        missing
+    pub fn list_missing_small(&self, state: &CatalogState) -> io::Result<Vec<BlobRef>> {
+        let reserved = iter_reserved_blobs(state).filter(|blob| state.needs_local_copy(*blob));
+        let blobs = (self.iter_local_blobs(state)?.chain(reserved)).filter(is_small);
+        let (mut blobs, mut missing) = (blobs.peekable(), Vec::new());
+        while blobs.peek().is_some() {
+            let batch = Vec::from_iter(blobs.by_ref().take(EXAMINATION_BATCH_LENGTH));
+            missing.extend(self.store.select_absent(batch));
+        }
+        Ok(missing)
     }
 
     /// An unreadable pack may hold taken-down content. But its failure may be transient, so it stays
@@ -270,7 +304,7 @@ impl Inventory {
         };
         // The first condition avoids an examination of every blob at each attempt of a takedown.
         if !self.list_missing(state)?.iter().any(is_small)
-            && self.list_missing_small(state).is_empty()
+            && self.list_missing_small(state)?.is_empty()
         {
             self.store.remove_unreadable_packs(unreadable_packs);
         } else {
@@ -337,50 +371,75 @@ impl Inventory {
         result
     }
 
-    fn audit_state(&self, state: &CatalogState) -> io::Result<usize> {
-        let mut retained = Vec::new();
-        // During a move, a copy stays although the bucket has one too.
-        if state.get_store_phase() != StorePhase::Bucket {
-            state.visit_retained_blobs(&CatalogState::default(), |blob| {
-                retained.push(abbreviate_blob(blob))
-            });
-        } else {
-            // A copy that the move has left may be the last one of a blob whose object is damaged.
-            let damaged = (state.get_bucket()).iter_damaged_segments(BlobRef::from_content(&[]));
-            let blobs = damaged.map(|segment| segment.blob);
-            let served = blobs.filter(|blob| !state.get_takedowns().contains(blob));
-            retained.extend(served.map(abbreviate_blob));
-        }
+    fn delete_garbage(
+        &self,
+        state: &CatalogState,
+        retained: &RetainedBlobs,
+        released: &[BlobRef],
+        cursor: &mut AuditCursor,
+    ) -> io::Result<usize> {
+        cursor.record_phase(state.get_bucket().get_summary().phase_version);
+        let mut candidates = cursor.list_stored_slice(&self.store);
+        candidates.extend(released.iter().filter(|blob| self.store.has_copy(**blob)));
+        candidates.sort_unstable();
+        candidates.dedup();
+        // During a move, a copy stays although the bucket has one too. A copy that the move has left may be
+        // the last one of a blob whose object is damaged.
+        let is_last_copy = |blob: BlobRef| {
+            state.get_store_phase() == StorePhase::Bucket
+                && state.get_bucket().is_damaged(blob)
+                && !state.get_takedowns().contains(&blob)
+        };
+        candidates.retain(|blob| !retained.contains(*blob) && !is_last_copy(*blob));
         let mut reserved = Vec::from_iter(iter_reserved_blobs(state).map(abbreviate_blob));
-        retained.sort_unstable();
         reserved.sort_unstable();
-        let is_retained = |blob| retained.binary_search(&abbreviate_blob(blob)).is_ok();
-        let is_reserved = |blob| reserved.binary_search(&abbreviate_blob(blob)).is_ok();
+        candidates.retain(|blob| reserved.binary_search(&abbreviate_blob(*blob)).is_err());
 
         let (mut deleted_count, mut last_failure) = (0, None);
-        for blob in self.store.list() {
+        for blob in candidates {
             self.store.check_ownership()?;
-            let blob = blob?;
-            if !is_retained(blob) && !is_reserved(blob) {
-                match self.delete_unless_protected(blob, state) {
-                    Ok(is_deleted) => deleted_count += usize::from(is_deleted),
-                    Err(error) => last_failure = Some((blob, error)),
+            match self.delete_unless_protected(blob, state) {
+                Ok(true) => deleted_count += 1,
+                result => {
+                    last_failure = result.err().map(|error| (blob, error)).or(last_failure);
+                    cursor.released.add_blobs([blob]);
                 }
             }
         }
         if let Some((blob, error)) = last_failure {
             tracing::warn!("cannot delete blob {}: {error}", blob.hash);
         }
-
-        let unlisted = self.find_unlisted(state)?;
-        // Blobs that `state` predates are dropped here, and found again from `checked_state`.
-        let mut checked_state = self.checked_state.lock();
-        *checked_state = state.clone();
-        let mut missing = self.missing.lock();
-        // Origins do not keep reserved blobs replicated, so such a blob may be impossible to fetch.
-        missing.retain(|blob| is_retained(*blob));
-        missing.extend(unlisted);
         Ok(deleted_count)
+    }
+
+    /// Adds to `missing` those of `blobs`, which `state` retains, that are not stored. It also makes `state`
+    /// the checked one, because [`Self::list_missing`] cannot tell that a recovery has discarded generations.
+    fn find_vanished(&self, state: &CatalogState, mut blobs: Vec<BlobRef>) -> io::Result<()> {
+        blobs.retain(|blob| state.needs_local_copy(*blob));
+        let mut absent = self.store.select_absent(blobs);
+        let mut checked_state = self.checked_state.lock();
+        // Unless this function replaces it, the next call of `list_missing` lists the store again.
+        let earlier = std::mem::take(&mut *checked_state);
+        let [earlier_version, version] =
+            [&earlier, state].map(|state| state.get_bucket().get_summary().phase_version);
+        if earlier.generation() == 0 || earlier_version != version {
+            return Ok(());
+        }
+        let mut added = Vec::from_iter(earlier.get_takedowns() - state.get_takedowns());
+        let changes =
+            (state.get_retained_trees()).compare_references(&earlier.get_retained_trees());
+        let _ = changes.visit_changes(|blob, amount| {
+            added.extend((amount > 0).then_some(blob));
+            ControlFlow::<Infallible>::Continue(())
+        });
+        added.retain(|blob| state.needs_local_copy(*blob));
+        absent.extend(self.store.select_absent(added));
+        absent.extend(self.missing.lock().iter());
+        // Blobs that `state` predates are dropped here, and found again from `checked_state`. Origins do not
+        // keep reserved blobs replicated, so such a blob may be impossible to fetch.
+        let missing = FxHashSet::from_iter(self.select_retained(absent, state)?);
+        (*self.missing.lock(), *checked_state) = (missing, state.clone());
+        Ok(())
     }
 }
 
@@ -391,6 +450,11 @@ mod tests {
     };
 
     use super::*;
+
+    fn create_inventory(store: BlobStore) -> Inventory {
+        let index = BlobIndex::new(store.get_directory().join("index"), 1 << 20);
+        Inventory::new(store, index.into())
+    }
 
     /// Opens a publication that replaces the paths `0`, `1` and so on.
     fn stage_blobs(state: &mut CatalogState, blobs: &[BlobRef]) -> PublicationId {
@@ -451,7 +515,7 @@ mod tests {
     #[test]
     fn blob_of_an_expired_generation_is_no_longer_missing() {
         let directory = tempfile::tempdir().unwrap();
-        let inventory = Inventory::new(BlobStore::open(directory.path()).unwrap());
+        let inventory = create_inventory(BlobStore::open(directory.path()).unwrap());
         let [collected, lost] = [b"a", b"b"].map(|content| BlobRef::from_content(content));
         let mut state = CatalogState::default();
         publish_blobs(&mut state, &[collected]);
@@ -475,7 +539,7 @@ mod tests {
     #[test]
     fn blob_is_missing_if_no_listing_saw_its_takedown() {
         let directory = tempfile::tempdir().unwrap();
-        let inventory = Inventory::new(BlobStore::open(directory.path()).unwrap());
+        let inventory = create_inventory(BlobStore::open(directory.path()).unwrap());
         let (blob, mut state) = (
             inventory.store.insert(b"a").unwrap(),
             CatalogState::default(),
@@ -503,7 +567,7 @@ mod tests {
         let mut state = CatalogState::default();
         stage_blobs(&mut state, &[stored, absent]);
 
-        let inventory = Inventory::new(store);
+        let inventory = create_inventory(store);
         inventory.store.report_damage(absent);
         assert_eq!(inventory.list_missing(&state).unwrap(), []);
         assert_eq!(inventory.run_audit(|| Ok(state.clone())).unwrap(), 0);
@@ -529,7 +593,7 @@ mod tests {
         let pack_path = directory.path().join("packs/1-40");
         std::fs::remove_file(&pack_path).unwrap();
         std::os::unix::fs::symlink("absent", &pack_path).unwrap();
-        let inventory = Inventory::new(store.clone());
+        let inventory = create_inventory(store.clone());
         let is_kept_by_audits = |state: &CatalogState| {
             for _ in 0..2 {
                 inventory.list_missing(state).unwrap();
@@ -546,7 +610,7 @@ mod tests {
 
         std::os::unix::fs::symlink("absent", &pack_path).unwrap();
         drop((inventory, store));
-        let inventory = Inventory::new(BlobStore::open(directory.path()).unwrap());
+        let inventory = create_inventory(BlobStore::open(directory.path()).unwrap());
         let deletion = inventory.delete_taken_down(blobs[2..3].into(), || Ok(state.clone()));
         assert!(deletion.unwrap().1.is_ok() && !pack_path.is_symlink());
     }
@@ -556,7 +620,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = BlobStore::open(directory.path()).unwrap();
         let [counted, garbage] = [b"a", b"b"].map(|content| store.insert(content).unwrap());
-        let inventory = Inventory::new(store.clone());
+        let inventory = create_inventory(store.clone());
         assert!(inventory.run_audit(|| anyhow::bail!("no quorum")).is_err());
         assert!(store.contains(garbage));
 
@@ -566,5 +630,62 @@ mod tests {
         });
         assert_eq!(deleted_count.unwrap(), 1);
         assert!(store.contains(counted) && !store.contains(garbage));
+    }
+
+    #[test]
+    fn audit_deletes_released_blobs_outside_its_slice() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let blobs = Vec::from_iter((0..40).map(|index| store.insert(&[index]).unwrap()));
+        let (inventory, mut state) = (create_inventory(store.clone()), CatalogState::new());
+        inventory.audit_cursor.lock().slice_length = 1;
+        let run_audit = |state: &CatalogState| {
+            inventory.index.get_blobs(state).unwrap();
+            inventory.run_audit(|| Ok(state.clone())).unwrap()
+        };
+        let list_absent = || store.select_absent(blobs.clone());
+
+        // The first pass finds what no release has named.
+        publish_blobs(&mut state, &blobs[1..]);
+        while (run_audit(&state), inventory.is_full_audit_unfinished()).1 {}
+        assert_eq!(list_absent(), blobs[..1]);
+
+        let pin = store.pin(blobs[1]);
+        publish_blobs(&mut state, &[blobs[4], blobs[4], blobs[4]]);
+        let id = stage_blobs(&mut state, &blobs[2..3]);
+        (state.apply(Command::ExpireGenerations { oldest_retained: 2 })).unwrap();
+        inventory.index.get_blobs(&state).unwrap();
+        assert!(inventory.run_audit(|| anyhow::bail!("no quorum")).is_err());
+        assert_eq!(run_audit(&state), 1);
+        assert_eq!(list_absent(), [blobs[0], blobs[3]]);
+        drop(pin);
+        state.apply(Command::Abort { id }).unwrap();
+        assert_eq!(run_audit(&state), 2);
+        assert_eq!(list_absent(), blobs[..4]);
+    }
+
+    #[test]
+    fn audits_find_each_vanished_blob_and_those_of_another_history() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(directory.path()).unwrap();
+        let blobs = Vec::from_iter((0..10).map(|index| store.insert(&[index]).unwrap()));
+        let (inventory, mut state) = (create_inventory(store.clone()), CatalogState::new());
+        publish_blobs(&mut state, &blobs);
+        let mut recovered = state.clone();
+        publish_blobs(&mut state, &blobs[1..]);
+        assert_eq!(inventory.list_missing(&state).unwrap(), []);
+        inventory.run_audit(|| Ok(state.clone())).unwrap();
+        inventory.audit_cursor.lock().slice_length = 3;
+
+        let absent = BlobRef::from_content(b"absent");
+        publish_blobs(&mut recovered, &[absent]);
+        inventory.run_audit(|| Ok(recovered.clone())).unwrap();
+        assert_eq!(inventory.list_missing(&recovered).unwrap(), [absent]);
+
+        (blobs.iter()).for_each(|blob| std::fs::remove_file(store.get_path(*blob)).unwrap());
+        for _ in 0..5 {
+            inventory.run_audit(|| Ok(recovered.clone())).unwrap();
+        }
+        assert_eq!(inventory.count_missing(), 11);
     }
 }

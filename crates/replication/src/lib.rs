@@ -4,6 +4,7 @@
 
 mod admin;
 mod audit;
+mod audit_cursor;
 mod bucket;
 mod catch_up;
 mod clock;

@@ -107,7 +107,7 @@ impl Replicator {
             stopwatch: Mutex::default(),
             client_permits: Mutex::default(),
             check_permits: Mutex::default(),
-            inventory: Inventory::new(store.clone()),
+            inventory: Inventory::new(store.clone(), catalog.get_blob_index().clone()),
             store,
             bucket,
             uplink: OnceLock::new(),

@@ -1,18 +1,16 @@
 //! Reads stored blobs, to find those that have become corrupt or readable again.
 
-use std::time::{Duration, Instant};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
-use rand::seq::SliceRandom;
-use rustc_hash::FxHashSet;
-use splitkey_catalog::{CatalogState, state::StorePhase};
 use splitkey_store::{BlobRef, ReadError};
 use tokio::time::sleep;
 
-use super::{
-    Replicator,
-    inventory::{PART_COUNT, get_part},
-};
+use super::Replicator;
 
+const BATCH_LENGTH: usize = 4096;
 const MIN_SCRUB_INTERVAL: Duration = Duration::from_millis(100);
 
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -35,48 +33,59 @@ pub(super) async fn recheck_damage_periodically(replicator: Replicator) {
     }
 }
 
-fn list_part(state: &CatalogState, part: u8) -> FxHashSet<BlobRef> {
-    let mut blobs = FxHashSet::default();
-    if state.get_store_phase() == StorePhase::Bucket {
-        return blobs;
-    }
-    state.visit_retained_blobs(&CatalogState::default(), |blob| {
-        blobs.extend((get_part(blob) == part).then_some(blob));
+/// Returns the next retained blobs after `cursor`.
+async fn list_batch(replicator: &Replicator, cursor: Option<BlobRef>) -> io::Result<Vec<BlobRef>> {
+    let state = replicator.get_applied_state();
+    let listing = replicator.run_blocking(move |inner| {
+        let blobs = inner.inventory.get_local_blobs(&state)?.iter_after(cursor);
+        Ok(blobs.take(BATCH_LENGTH).collect())
     });
-    blobs
+    listing.await
+}
+
+async fn scrub_blob(replicator: &Replicator, blob: BlobRef) {
+    // An absent file may be collected garbage. Audits find those that are not.
+    let verify = replicator.run_blocking(move |inner| {
+        if inner.store.has_copy(blob) {
+            inner.store.verify_blob(blob)
+        } else {
+            Ok(())
+        }
+    });
+    if let Err(error @ (ReadError::Corrupt(_) | ReadError::Io(_))) = verify.await {
+        tracing::warn!("scrub: {error}");
+    }
+    let cost = blob.size.max(MIN_SCRUB_COST) as f64;
+    let rate = replicator.0.config.scrub_rate.as_u64() as f64;
+    sleep(Duration::from_secs_f64(cost / rate)).await;
+}
+
+async fn run_scrub_pass(replicator: &Replicator) -> io::Result<()> {
+    // From a fixed start, frequent restarts would keep the last blobs from ever being read.
+    let start = BlobRef::from_content(&rand::random::<[u8; 8]>());
+    for (mut cursor, end) in [(Some(start), None), (None, Some(start))] {
+        loop {
+            let mut blobs = list_batch(replicator, cursor).await?;
+            blobs.retain(|blob| end.is_none_or(|end| *blob <= end));
+            cursor = blobs.get(BATCH_LENGTH - 1).copied();
+            for blob in blobs {
+                scrub_blob(replicator, blob).await;
+            }
+            if cursor.is_none() {
+                break;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The store reports each damaged blob to `repair_missing_blobs`.
 pub(super) async fn scrub_periodically(replicator: Replicator) {
     let config = &replicator.0.config;
-    let mut parts = Vec::from_iter(0..PART_COUNT);
     while config.scrub_rate.as_u64() > 0 {
         sleep(config.audit_interval.max(MIN_SCRUB_INTERVAL)).await;
-        // In a fixed order, frequent restarts would keep the last parts from ever being read.
-        parts.shuffle(&mut rand::rng());
-        for &part in &parts {
-            let state = replicator.0.catalog.subscribe().borrow().clone();
-            for blob in replicator
-                .run_blocking(move |_| list_part(&state, part))
-                .await
-            {
-                // An absent file may be collected garbage. Audits find those that are not.
-                let verify = replicator.run_blocking(move |inner| {
-                    if inner.store.has_copy(blob) {
-                        inner.store.verify_blob(blob)
-                    } else {
-                        Ok(())
-                    }
-                });
-                if let Err(error @ (ReadError::Corrupt(_) | ReadError::Io(_))) = verify.await {
-                    tracing::warn!("scrub: {error}");
-                }
-                let cost = blob.size.max(MIN_SCRUB_COST) as f64;
-                sleep(Duration::from_secs_f64(
-                    cost / config.scrub_rate.as_u64() as f64,
-                ))
-                .await;
-            }
+        if let Err(error) = run_scrub_pass(&replicator).await {
+            tracing::warn!("cannot scrub the blob store: {error}");
         }
     }
 }

@@ -11,7 +11,7 @@ use splitkey_admin_api::publishing::BATCH_LENGTH;
 use splitkey_catalog::{CatalogState, Command, state::ExtensionCommand};
 use splitkey_store::BlobRef;
 
-use super::{Replicator, admin::RequestError, inventory::select_retained};
+use super::{Replicator, admin::RequestError};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A check waits this many times as long as the previous search for retained blobs took.
@@ -104,16 +104,16 @@ async fn confirm_stored_blobs(
     mut blobs: Vec<BlobRef>,
     state: Arc<CatalogState>,
 ) -> Result<(), RequestError> {
-    let (candidates, searched_state) = (FxHashSet::from_iter(blobs.clone()), state.clone());
+    let (candidates, searched_state) = (blobs.clone(), state.clone());
     let started_at = Instant::now();
     let writes_to_bucket = state.get_store_phase().writes_to_bucket();
-    let search = replicator.run_blocking(move |_| {
-        let mut retained = select_retained(candidates, &searched_state);
+    let search = replicator.run_blocking(move |inner| {
+        let mut retained = (inner.inventory).select_retained(candidates, &searched_state)?;
         let bucket = searched_state.get_bucket();
         retained.retain(|blob| !(writes_to_bucket && bucket.has_intact_copy(*blob)));
-        retained
+        std::io::Result::Ok(FxHashSet::from_iter(retained))
     });
-    let mut retained = search.await;
+    let mut retained = search.await?;
     let pause = SEARCH_PAUSE_FACTOR * started_at.elapsed();
     blobs.retain(|blob| !retained.contains(blob));
     if writes_to_bucket {

@@ -35,7 +35,7 @@ async fn delete_unless_needed(replicator: &Replicator) -> anyhow::Result<()> {
     let started_at = Instant::now();
     let candidates =
         replicator.run_blocking(move |inner| inner.inventory.list_missing_small(&state));
-    let (candidates, view) = (candidates.await, replicator.get_cluster_view());
+    let (candidates, view) = (candidates.await?, replicator.get_cluster_view());
     let pause = CHECK_PAUSE_FACTOR * started_at.elapsed();
     let counts = replicator.count_copies(&view, &candidates);
     let is_dispensable =

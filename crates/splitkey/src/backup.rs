@@ -10,14 +10,19 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use splitkey_catalog::{
-    CatalogState, LogHistory,
+    CatalogState, LogHistory, catch_async_read_error, catch_read_error,
     state::{CatalogPath, Tree},
 };
+use splitkey_pages::Export;
 use splitkey_store::{BlobRef, BlobStore, check_format_version};
 
-use crate::files::{SECRET_MODE, write_file_durably};
+use crate::{
+    backup_pages::{BackupPages, MANIFEST_TAG},
+    files::{SECRET_MODE, write_file_durably},
+};
 
-/// Holds `BLAKE3 hash of the rest ‖ time:u64 ‖ catalog snapshot ‖ log history`.
+/// Holds `BLAKE3 hash of the rest ‖ time:u64 ‖ catalog snapshot ‖ log history`. In catalog format 7,
+/// [`MANIFEST_TAG`] and a reference to a page store replace the snapshot.
 pub const CATALOG_FILE: &str = "catalog";
 /// Followed by a generation, it names a replaced catalog whose content stays in the backup.
 const PRESERVED_CATALOG_PREFIX: &str = "catalog.generation-";
@@ -26,6 +31,7 @@ const FORMAT_NAME: &str = "splitkey-backup";
 pub struct BackupDirectory {
     /// Its lock excludes other backups and restores.
     pub store: BlobStore,
+    pub pages: BackupPages,
     catalog_path: PathBuf,
 }
 
@@ -36,6 +42,8 @@ pub struct SavedCatalog {
     pub state: CatalogState,
     /// Empty in a backup that release 0.3.0 wrote.
     pub log_history: LogHistory,
+    /// Set if `state` was read from a page store of the backup.
+    pub store_number: Option<u64>,
 }
 
 impl SavedCatalog {
@@ -63,16 +71,26 @@ impl BackupDirectory {
             .with_context(|| format!("cannot open the backup in {directory:?}"))?;
         Ok(Self {
             store,
+            pages: BackupPages::new(directory)?,
             catalog_path: directory.join(CATALOG_FILE),
         })
     }
 
     /// Returns `None` until a backup has finished.
     pub fn read_catalog(&self) -> Result<Option<SavedCatalog>> {
-        Self::read_catalog_file(&self.catalog_path)
+        self.read_catalog_file(&self.catalog_path)
     }
 
-    fn read_catalog_file(path: &Path) -> Result<Option<SavedCatalog>> {
+    /// Like [`Self::read_catalog`], and reads each of its pages.
+    pub fn read_verified_catalog(&self) -> Result<Option<SavedCatalog>> {
+        let catalog = self.read_catalog()?;
+        let stored = (catalog.as_ref()).and_then(|catalog| catalog.state.to_stored_state());
+        (Export::new(stored).and_then(|export| export.verify_pages()))
+            .context(DamagedCatalog(self.catalog_path.clone()))?;
+        Ok(catalog)
+    }
+
+    fn read_catalog_file(&self, path: &Path) -> Result<Option<SavedCatalog>> {
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result.with_context(|| format!("cannot read {path:?}"))?,
@@ -82,9 +100,22 @@ impl BackupDirectory {
             .and_then(|(_, rest)| rest.split_first_chunk())
             .ok_or_else(|| DamagedCatalog(path.into()))?;
         let describe_failure = || format!("cannot read {path:?}");
+        let (state, store_number) = match snapshot.strip_prefix(MANIFEST_TAG) {
+            Some(rest) => {
+                snapshot = rest;
+                let result = self.pages.read_state(&mut snapshot);
+                let (state, number) = result.context(DamagedCatalog(path.into()))?;
+                (state, Some(number))
+            }
+            None => (
+                CatalogState::read_snapshot(&mut snapshot).with_context(describe_failure)?,
+                None,
+            ),
+        };
         Ok(Some(SavedCatalog {
             time: u64::from_be_bytes(*time),
-            state: CatalogState::read_snapshot(&mut snapshot).with_context(describe_failure)?,
+            state,
+            store_number,
             log_history: LogHistory::read_trailer(snapshot).with_context(describe_failure)?,
         }))
     }
@@ -97,35 +128,57 @@ impl BackupDirectory {
         write_file_durably(&path.with_file_name(name), bytes, SECRET_MODE)
     }
 
-    /// Returns the blobs of the preserved catalogs, and warns of each catalog.
-    pub fn list_preserved_blobs(&self) -> Result<BTreeSet<BlobRef>> {
-        let mut blobs = BTreeSet::new();
+    fn read_preserved_catalogs(&self) -> Result<Vec<(PathBuf, SavedCatalog)>> {
+        let mut catalogs = Vec::new();
         for entry in fs::read_dir(self.catalog_path.with_file_name("."))? {
             let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
             if !name.to_string_lossy().starts_with(PRESERVED_CATALOG_PREFIX) {
                 continue;
             }
-            let Ok(Some(saved)) = Self::read_catalog_file(&path) else {
+            let Ok(Some(saved)) = self.read_catalog_file(&path) else {
                 bail!("{path:?} is unreadable; delete it to give up its content");
             };
+            catalogs.push((path, saved));
+        }
+        Ok(catalogs)
+    }
+
+    /// Returns the blobs of the preserved catalogs, and warns of each catalog.
+    pub fn list_preserved_blobs(&self) -> Result<BTreeSet<BlobRef>> {
+        let mut blobs = BTreeSet::new();
+        for (path, saved) in self.read_preserved_catalogs()? {
             splitkey_publisher::print_diagnostic!(
                 "warning: keeping the content of {path:?}, because nothing proves that the site has \
                  had that generation; delete that file unless the site has lost publishes"
             );
-            blobs.extend(list_retained_blobs(&saved.state));
+            let retained = catch_read_error(|| list_retained_blobs(&saved.state));
+            blobs.extend(retained.with_context(|| {
+                format!("{path:?} is unreadable; delete it to give up its content")
+            })?);
         }
         Ok(blobs)
     }
 
-    /// Atomically replaces the catalog. The store must have its blobs.
+    /// Atomically replaces the catalog, and deletes the pages that no catalog needs. The store must have its blobs.
     pub fn write_catalog(&self, catalog: &SavedCatalog) -> Result<()> {
         let mut bytes = vec![0; blake3::OUT_LEN];
         bytes.extend(catalog.time.to_be_bytes());
-        catalog.state.write_snapshot(&mut bytes)?;
+        match catalog.state.to_stored_state() {
+            Some(stored) => {
+                bytes.extend(MANIFEST_TAG);
+                (self.pages.write_state(&stored, &mut bytes))
+                    .context("cannot save the catalog's pages")?
+            }
+            None => catalog.state.write_snapshot(&mut bytes)?,
+        }
         catalog.log_history.write_trailer(&mut bytes)?;
         let (hash, rest) = bytes.split_at_mut(blake3::OUT_LEN);
         hash.copy_from_slice(blake3::hash(rest).as_bytes());
-        write_file_durably(&self.catalog_path, bytes, SECRET_MODE)
+        write_file_durably(&self.catalog_path, bytes, SECRET_MODE)?;
+        let preserved = self.read_preserved_catalogs()?;
+        let used_numbers = preserved.iter().filter_map(|(_, saved)| saved.store_number);
+        (self.pages.remove_unused_pages(&used_numbers.collect()))
+            .context("cannot delete the catalog's unused pages")
     }
 }
 
@@ -148,6 +201,14 @@ fn check_is_empty_or_backup(directory: &Path) -> io::Result<()> {
             "the directory is neither empty nor a backup",
         )),
     }
+}
+
+/// Turns an unreadable page of the backup in `directory` into an error of `command`.
+pub async fn catch_damaged_pages(
+    directory: PathBuf,
+    command: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    (catch_async_read_error(command).await).context(DamagedCatalog(directory.join(CATALOG_FILE)))?
 }
 
 pub fn list_retained_blobs(state: &CatalogState) -> BTreeSet<BlobRef> {

@@ -189,10 +189,10 @@ impl BlobFile {
     }
 
     /// Only `segment` may be read from the result.
-    pub fn from_cached_segment(file: File, segment: Segment) -> Self {
+    pub fn from_cached_segment(file: Arc<File>, segment: Segment) -> Self {
         Self {
             cached_segment: Some(segment),
-            ..Self::from_pack(Arc::new(file), 0, segment.blob)
+            ..Self::from_pack(file, 0, segment.blob)
         }
     }
 

@@ -28,7 +28,7 @@ mod verified_segment;
 pub use batch::{BatchWriter, is_small};
 pub use blob::{BlobHash, BlobRef};
 pub use blob_file::{BlobWriter, StagedBlob};
-pub use blob_store::{BlobStore, ProofCache, ReadError};
+pub use blob_store::{BlobStore, ProofCache, ReadError, StoreSection};
 pub use damaged_directory::{move_damaged_entries, restore_repaired_blobs};
 pub use format_version::check_format_version;
 pub use lease::{LEASE_DURATION, SavedLease};
@@ -40,6 +40,7 @@ pub use remote::{MAX_FETCH_COUNT, RemoteReader, RemoteSource, SourceRole};
 pub use segment::{RendezvousSeed, SEGMENT_SIZE, Segment};
 pub use segment_cache::{
     CacheClass, CacheDiskConfig, CacheUsage, MAX_CACHED_BLOB_SIZE, SegmentCache,
+    format_segment_name, parse_segment_name,
 };
 pub use tree::BlobTree;
 pub use verified_segment::VerifiedSegment;

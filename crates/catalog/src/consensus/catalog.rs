@@ -24,7 +24,7 @@ use super::{
     encoding::MAX_COMMAND_LENGTH,
     errors::{ProposeError, Unavailable},
     node::Node,
-    storage::Applied,
+    storage::{Applied, BlobIndex},
     types::{LogHistory, LogId, Proposal},
     view::ClusterView,
 };
@@ -133,6 +133,10 @@ impl Catalog {
                 node.close();
             })?;
         Ok(catalog)
+    }
+
+    pub fn get_blob_index(&self) -> &Arc<BlobIndex> {
+        &self.node.storage.blob_index
     }
 
     /// Applies the other origins' addresses in `peers` in the background, each once it answers.

@@ -29,6 +29,7 @@ mod node;
 
 // The protocols that a replica runs.
 mod blob_check;
+mod blob_indexing;
 mod election_timeout;
 mod identity;
 mod leader;
@@ -64,6 +65,7 @@ pub use self::{
     handle::{BarrierHandle, BarrierSchedule},
     restart_check::fetch_awaited_origins,
     restore::{RestorePurpose, restore_catalog},
+    storage::{BlobIndex, ReleasedBlobs, RetainedBlobs},
     types::LogHistory,
     view::{ClusterView, OriginMember},
 };

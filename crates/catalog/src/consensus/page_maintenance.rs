@@ -43,13 +43,24 @@ impl Drop for CancelCollectionOnDrop {
     }
 }
 
-async fn run_blocking<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> T {
+pub(super) async fn run_blocking<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> T {
     match spawn_blocking(run).await {
         Ok(output) => output,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is stopping.
         Err(_) => std::future::pending().await,
     }
+}
+
+/// Dropping the future calls [`PageStore::stop_collections`], which must end `run`.
+async fn run_until_stopped<T: Send + 'static>(
+    store: Arc<PageStore>,
+    run: fn(&PageStore) -> T,
+) -> T {
+    let mut guard = CancelCollectionOnDrop(Some(store.clone()));
+    let result = run_blocking(move || run(&store)).await;
+    guard.0 = None;
+    result
 }
 
 impl Catalog {
@@ -88,6 +99,9 @@ impl Node {
 
     /// Never returns.
     pub(super) async fn run_page_collection(&self) {
+        let store = self.storage.state.pages.get_current().store;
+        // A damaged store shows at its first read.
+        let _ = run_until_stopped(store, PageStore::preload_indexes).await;
         let mut states = self.storage.state.subscribe_applied();
         loop {
             let store = self.storage.state.pages.get_current().store;
@@ -97,10 +111,7 @@ impl Node {
                 wait_for_tick(CHECK_INTERVAL).await;
                 continue;
             }
-            let mut guard = CancelCollectionOnDrop(Some(store.clone()));
-            let result = run_blocking(move || store.collect_garbage()).await;
-            guard.0 = None;
-            match result {
+            match run_until_stopped(store, PageStore::collect_garbage).await {
                 Ok(page_count) => {
                     tracing::debug!(page_count, "collected the catalog's unused pages")
                 }

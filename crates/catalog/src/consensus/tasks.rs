@@ -47,6 +47,7 @@ impl Node {
             self.run_page_repair(),
             self.run_state_replacement(),
             self.run_page_collection(),
+            self.run_blob_indexing(),
         );
     }
 

@@ -15,10 +15,12 @@ mod limits;
 mod merge;
 mod migration;
 mod path;
+mod prefetch;
 mod prefix_set;
 mod publication;
 mod quota;
 mod records;
+mod references;
 mod resolve;
 mod site;
 mod snapshot;
@@ -27,7 +29,7 @@ mod subtree_set;
 mod symlink_dates;
 mod symlink_index;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod tree;
 mod versions;
 
@@ -70,11 +72,13 @@ pub use records::{
     request_order::OrderedCommand,
     site_settings::{RulePeriod, SettingsUpdate, UrlAction, UrlRule, UrlRules},
 };
+pub use references::{ReferenceChanges, RetainedTrees};
 pub use resolve::{Listing, ListingChild, ListingEntry, Resolution, ResolvedFile};
 use versions::History;
 pub use versions::{HistoryExpiry, HistoryKey, Version, VersionRole};
 
 use site::Site;
+pub use snapshot::StoredState;
 pub use subtree_set::SubtreeSet;
 
 use splitkey_store::BlobRef;

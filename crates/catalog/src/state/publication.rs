@@ -273,6 +273,7 @@ impl CatalogState {
         ) {
             return self.record_conflict(id, publication);
         }
+        self.prefetch_changes(&changes);
         let (mut blobs, mut path_count) = (Vec::new(), 0);
         let is_archive = publication.provenance.is_archive;
         let mut removed_count = 0;

@@ -91,7 +91,37 @@ impl CatalogState {
     }
 
     /// Reads exactly the bytes that `write_snapshot` wrote. The caller verifies their integrity.
-    pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
+    pub fn read_snapshot(input: impl Read) -> io::Result<Self> {
+        Self::read_any_format(input, PageStore::read_stream)
+    }
+
+    /// Like [`Self::write_snapshot`], but in format 7 it writes only the pages that `requests` names. Blocks.
+    pub fn serve_snapshot<Requests: Read>(
+        &self,
+        open_requests: impl FnOnce() -> io::Result<Requests>,
+        mut output: impl Write,
+    ) -> io::Result<()> {
+        let Some(stored) = self.to_stored_state() else {
+            return self.write_snapshot(output);
+        };
+        output.write_all(&FormatVersion::LATEST.0.to_le_bytes())?;
+        output.flush()?;
+        Export::new(stored)?.serve_stream(open_requests()?, output)
+    }
+
+    /// Reads from [`Self::serve_snapshot`], and requests the pages that `store` lacks. Blocks.
+    pub fn pull_snapshot(
+        input: impl Read,
+        requests: impl Write,
+        store: &Arc<PageStore>,
+    ) -> io::Result<Self> {
+        Self::read_any_format(input, |input| store.pull_stream(input, requests))
+    }
+
+    fn read_any_format<Input: Read>(
+        mut input: Input,
+        read_stored_state: impl FnOnce(Input) -> io::Result<StoredState>,
+    ) -> io::Result<Self> {
         let version = FormatVersion(read_integer(&mut input)?);
         if (FormatVersion::FIRST..FormatVersion::SEVENTH).contains(&version) {
             return Ok(Self::from_frozen(
@@ -104,6 +134,6 @@ impl CatalogState {
                 FormatVersion::LATEST
             )));
         }
-        Self::from_stored_state(PageStore::read_stream(input)?)
+        Self::from_stored_state(read_stored_state(input)?)
     }
 }

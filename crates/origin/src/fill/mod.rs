@@ -20,14 +20,14 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use parking_lot::Mutex;
-use splitkey_catalog::state::CatalogState;
+use splitkey_catalog::Catalog;
 use splitkey_link::{
     PeerIdentity,
     fill::{CHUNK_SIZE, FillUnit, HOLDER_STATUS, Hedge, Purpose, SegmentRequest, SegmentResponse},
     rpc::{Rejection, Routes, hold_until_sent},
 };
 use splitkey_store::{BlobStore, MAX_FETCH_COUNT, ReadError, VerifiedSegment};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::{gateways::EdgeDistances, prefetch::prefetch, sent::SentBlobs};
 pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
@@ -52,15 +52,17 @@ const MAX_DEFERRAL_COUNT: usize = 2048;
 /// that one edge cannot take all of the fetches.
 const REMOTE_READ_LIMITS: [usize; 2] = [MAX_FETCH_COUNT / 2, MAX_FETCH_COUNT / 4];
 
-/// Returns the handler of edges' segment requests and lease renewals. `states` may be stale.
+/// Returns the handler of edges' segment requests and lease renewals.
 pub fn router(
     store: BlobStore,
     admission: Admission,
-    states: watch::Receiver<Arc<CatalogState>>,
+    catalog: &Catalog,
     sent_blobs: SentBlobs,
     edge_distances: EdgeDistances,
 ) -> Routes {
-    let server = Server::new(store.clone(), admission.clone(), states, sent_blobs);
+    let published = PublishedBlobs::new(catalog.subscribe(), catalog.get_blob_index().clone());
+    splitkey_link::spawn_supervised(published.clone().remove_expired_blobs(sent_blobs.clone()));
+    let server = Server::new(store.clone(), admission.clone(), published, sent_blobs);
     crate::lease::create_routes(store, server.published.clone())
         .set_write_limiter(admission.get_write_limiter())
         .merge(gateways::create_routes(admission, edge_distances))
@@ -106,13 +108,13 @@ impl Server {
     fn new(
         store: BlobStore,
         admission: Admission,
-        states: watch::Receiver<Arc<CatalogState>>,
+        published: PublishedBlobs,
         sent_blobs: SentBlobs,
     ) -> Arc<Self> {
         Arc::new(Self {
             store,
             admission,
-            published: PublishedBlobs::new(states, sent_blobs.clone()),
+            published,
             sent_blobs,
             edges: Mutex::default(),
             transfers: Mutex::default(),
@@ -359,7 +361,10 @@ mod tests {
         Server::new(
             store,
             Admission::new(&config),
-            watch::channel(Arc::default()).1,
+            PublishedBlobs::new(
+                tokio::sync::watch::channel(Arc::default()).1,
+                splitkey_catalog::BlobIndex::new(directory.path().join("index"), 0).into(),
+            ),
             SentBlobs::default(),
         )
     }

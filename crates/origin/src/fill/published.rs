@@ -1,185 +1,129 @@
 //! Tells published blobs from those that a publisher has only uploaded.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
-use arc_swap::ArcSwap;
-use parking_lot::RwLock;
-use rustc_hash::FxHashSet;
-use splitkey_catalog::{CatalogState, ReadError, catch_read_error};
+use splitkey_catalog::{BlobIndex, CatalogState, RetainedBlobs, catch_read_error, read_cached};
 use splitkey_store::{BlobRef, Segment};
 use tokio::{
-    sync::{Mutex, watch},
-    time::timeout,
+    sync::{Mutex, Semaphore, watch},
+    task::spawn_blocking,
+    time::sleep,
 };
 
 use super::SentBlobs;
 
-/// Shards keep the growth of a set of millions from blocking lookups.
-pub(super) const SHARD_COUNT: usize = 256;
-/// Bounds how long an edge can obtain new leases on the blobs of an expired generation.
-const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(10);
+/// Bounds the threads that edges can make wait for the index.
+const MAX_READER_COUNT: usize = 16;
 const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Failed comparisons with the indexed state, after which the whole catalog is read instead. The unreadable
-/// page may belong to that state alone, and then no other origin need have it.
-const MAX_COMPARISON_COUNT: usize = 5;
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 
-/// 64-bit fingerprints of the blobs of retained generations. Those of expired blobs stay until the
-/// set has doubled, or for at most twice `EXPIRY_CHECK_INTERVAL`.
 #[derive(Clone)]
-pub(crate) struct PublishedBlobs(Arc<Index>);
-
-struct Index {
+pub(crate) struct PublishedBlobs {
     states: watch::Receiver<Arc<CatalogState>>,
-    fingerprints: ArcSwap<Fingerprints>,
-    /// The newest state whose blobs are all in `fingerprints`.
-    indexed_state: Arc<Mutex<Arc<CatalogState>>>,
-}
-
-struct Fingerprints([RwLock<FxHashSet<u64>>; SHARD_COUNT]);
-
-impl Fingerprints {
-    fn new() -> Self {
-        Self(std::array::from_fn(|_| RwLock::default()))
-    }
-
-    fn contains(&self, fingerprint: u64) -> bool {
-        (self.0[get_shard_index(fingerprint)].read()).contains(&fingerprint)
-    }
-
-    fn count_blobs(&self) -> usize {
-        self.0.iter().map(|shard| shard.read().len()).sum()
-    }
-
-    fn add_blobs(&self, state: &CatalogState, earlier: &CatalogState) {
-        state.visit_retained_blobs(earlier, |blob| {
-            let fingerprint = compute_fingerprint(blob);
-            self.0[get_shard_index(fingerprint)]
-                .write()
-                .insert(fingerprint);
-        });
-    }
+    index: Arc<BlobIndex>,
+    read_permits: Arc<Semaphore>,
+    update_lock: Arc<Mutex<()>>,
 }
 
 impl PublishedBlobs {
-    /// Indexes each new generation in the background, so that a lookup seldom has to wait.
-    /// Expired blobs leave `sent_blobs` too.
-    pub fn new(mut states: watch::Receiver<Arc<CatalogState>>, sent_blobs: SentBlobs) -> Self {
-        let index = Arc::new(Index {
-            states: states.clone(),
-            fingerprints: ArcSwap::from_pointee(Fingerprints::new()),
-            indexed_state: Arc::default(),
-        });
-        let blobs = Self(index.clone());
-        splitkey_link::spawn_supervised(async move {
-            let (mut rebuild_at_count, mut rebuilt_at, mut indexed_expiry_version) =
-                (0, Instant::now(), None);
-            while !matches!(
-                timeout(EXPIRY_CHECK_INTERVAL, states.changed()).await,
-                Ok(Err(_))
-            ) {
-                let expiry_version = Some(states.borrow().get_expiry_version());
-                index.add_new_generations().await;
-                if index.fingerprints.load().count_blobs() > rebuild_at_count
-                    || (expiry_version != indexed_expiry_version
-                        && rebuilt_at.elapsed() >= EXPIRY_CHECK_INTERVAL)
-                {
-                    if rebuild_at_count > 0 {
-                        index.remove_expired_blobs(sent_blobs.clone()).await;
-                    }
-                    rebuild_at_count = 2 * index.fingerprints.load().count_blobs().max(1);
-                    (rebuilt_at, indexed_expiry_version) = (Instant::now(), expiry_version);
-                }
-            }
-        });
-        blobs
+    pub fn new(states: watch::Receiver<Arc<CatalogState>>, index: Arc<BlobIndex>) -> Self {
+        Self {
+            states,
+            index,
+            read_permits: Arc::new(Semaphore::new(MAX_READER_COUNT)),
+            update_lock: Arc::default(),
+        }
     }
 
-    /// A blob stops being published at its takedown, although its fingerprint stays.
+    /// A blob stops being published at its takedown, and about a second after its generations have expired.
     pub async fn contains(&self, blob: BlobRef) -> bool {
-        if self.0.states.borrow().get_takedowns().contains(&blob) {
+        if self.states.borrow().get_takedowns().contains(&blob) {
             return false;
         }
-        let fingerprint = compute_fingerprint(blob);
-        if self.0.fingerprints.load().contains(fingerprint) {
-            return true;
-        }
-        self.0.add_new_generations().await;
-        self.0.fingerprints.load().contains(fingerprint)
-    }
-}
-
-impl Index {
-    /// Waits while the catalog is unreadable, because an incomplete set would deny published blobs.
-    async fn add_new_generations(self: &Arc<Self>) {
-        for attempt_index in 0.. {
-            let reads_whole_catalog = attempt_index >= MAX_COMPARISON_COUNT;
-            if (self.try_add_new_generations(reads_whole_catalog).await).is_ok() {
-                return;
+        let recent = self.index.get_recent_blobs();
+        let is_recent = match read_cached(|| recent.contains(blob)) {
+            Ok(is_recent) => is_recent,
+            // An update can take long, and must not delay the blobs that were published before it.
+            Err(_) => {
+                let lookup = self.run_reader(move || recent.contains(blob));
+                lookup.await.unwrap_or(false)
             }
-        }
+        };
+        is_recent || self.read_blobs(move |blobs| blobs.contains(blob)).await
     }
 
-    async fn try_add_new_generations(
-        self: &Arc<Self>,
-        reads_whole_catalog: bool,
-    ) -> Result<(), ReadError> {
-        let mut indexed_state = self.indexed_state.clone().lock_owned().await;
-        let (index, state) = (self.clone(), self.states.borrow().clone());
-        if state.generation() == indexed_state.generation() {
-            // It may retain fewer generations.
-            *indexed_state = state;
-            return Ok(());
-        }
-        let update = move || {
-            // A recovery has discarded generations.
-            if state.generation() < indexed_state.generation() {
-                index.fingerprints.store(Arc::new(Fingerprints::new()));
-                *indexed_state = Arc::default();
+    /// Returns `None` if `read` needs an unreadable page.
+    async fn run_reader<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let permit = self.read_permits.clone().acquire_owned().await;
+        let reader = spawn_blocking(move || (catch_read_error(read), permit).0);
+        reader.await.ok()?.ok()
+    }
+
+    /// Calls `read` with the blobs of the applied state. Waits while they are unreadable, because an
+    /// incomplete set would deny published blobs.
+    async fn read_blobs<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(RetainedBlobs) -> T + Clone + Send + 'static,
+    ) -> T {
+        loop {
+            // Only one of these waits for an update on a thread, which leaves the permits to other lookups.
+            let (blobs, guard) = (self.clone(), self.update_lock.clone().lock_owned().await);
+            let update = spawn_blocking(move || {
+                let (state, _guard) = (blobs.states.borrow().clone(), guard);
+                blobs.index.get_blobs(&state)
+            });
+            if let Ok(Ok(blobs)) = update.await
+                && let read = read.clone()
+                && let Some(result) = self.run_reader(move || read(blobs)).await
+            {
+                return result;
             }
-            let fingerprints = index.fingerprints.load_full();
-            let earlier = match reads_whole_catalog {
-                true => Arc::default(),
-                false => indexed_state.clone(),
+            sleep(READ_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Removes from `sent_blobs` those that are no longer retained. Never returns.
+    pub async fn remove_expired_blobs(self, sent_blobs: SentBlobs) {
+        let released = self.index.subscribe_to_releases();
+        loop {
+            splitkey_link::wait_for_tick(EXPIRY_CHECK_INTERVAL).await;
+            // An origin that is still loading the catalog would remove all.
+            if self.states.borrow().generation() == 0 {
+                continue;
+            }
+            let expired = match released.take_blobs() {
+                Some(blobs) if blobs.is_empty() => continue,
+                Some(blobs) => {
+                    let blobs = Arc::<[BlobRef]>::from(blobs);
+                    let search = self.read_blobs(move |retained| {
+                        let expired = blobs.iter().filter(|blob| !retained.contains(**blob));
+                        expired.map(|blob| compute_fingerprint(*blob)).collect()
+                    });
+                    search.await
+                }
+                None => {
+                    let mut fingerprints = sent_blobs.list_fingerprints();
+                    let search = self.read_blobs(move |retained| {
+                        let mut blobs = retained.iter_after(None);
+                        while !fingerprints.is_empty()
+                            && let Some(blob) = blobs.next()
+                        {
+                            fingerprints.remove(&compute_fingerprint(blob));
+                        }
+                        fingerprints
+                    });
+                    search.await
+                }
             };
-            catch_read_error(|| fingerprints.add_blobs(&state, &earlier))
-                .map(|()| *indexed_state = state)
-                // The lock makes every caller wait.
-                .inspect_err(|_| std::thread::sleep(READ_RETRY_INTERVAL))
-        };
-        (tokio::task::spawn_blocking(update).await).unwrap_or(Ok(()))
-    }
-
-    /// Builds a new set without the lock, so that lookups of new blobs do not wait for it.
-    async fn remove_expired_blobs(self: &Arc<Self>, sent_blobs: SentBlobs) {
-        let index = self.clone();
-        let rebuild = move || {
-            let replaced = index.fingerprints.load_full();
-            let (state, fingerprints) = (
-                index.indexed_state.blocking_lock().clone(),
-                Fingerprints::new(),
-            );
-            fingerprints.add_blobs(&state, &CatalogState::default());
-            let indexed_state = index.indexed_state.blocking_lock();
-            // After a recovery, `indexed_state` does not descend from `state`.
-            if Arc::ptr_eq(&replaced, &index.fingerprints.load()) {
-                fingerprints.add_blobs(&indexed_state, &state);
-                let fingerprints = Arc::new(fingerprints);
-                index.fingerprints.store(fingerprints.clone());
-                drop(indexed_state);
-                sent_blobs.retain_fingerprints(|fingerprint| fingerprints.contains(fingerprint));
-            }
-        };
-        let _ = tokio::task::spawn_blocking(rebuild).await;
+            let sent_blobs = sent_blobs.clone();
+            let _ = spawn_blocking(move || sent_blobs.remove_fingerprints(&expired)).await;
+        }
     }
 }
 
 pub(super) fn compute_fingerprint(blob: BlobRef) -> u64 {
     Segment::from_offset(blob, 0).compute_id()
-}
-
-pub(super) fn get_shard_index(fingerprint: u64) -> usize {
-    (fingerprint >> 56) as usize % SHARD_COUNT
 }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use splitkey_catalog::ClusterView;
 use splitkey_link::{
@@ -36,9 +36,11 @@ use self::{
     contention::Contention,
     interval::{MIN_INTERVAL, ReportInterval},
 };
-use super::published::{SHARD_COUNT, compute_fingerprint, get_shard_index};
+use super::published::compute_fingerprint;
 use crate::metrics::METRICS;
 
+/// Shards keep the growth of a set of millions from blocking lookups.
+const SHARD_COUNT: usize = 256;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An origin that falls further behind is sent the whole set again.
@@ -253,10 +255,18 @@ impl SentBlobs {
         }
     }
 
-    pub(super) fn retain_fingerprints(&self, is_retained: impl Fn(u64) -> bool) {
+    pub(super) fn list_fingerprints(&self) -> FxHashSet<u64> {
+        let mut fingerprints = FxHashSet::default();
+        for shard in &self.0.shards {
+            fingerprints.extend(shard.lock().keys().map(|key| key.fingerprint));
+        }
+        fingerprints
+    }
+
+    pub(super) fn remove_fingerprints(&self, fingerprints: &FxHashSet<u64>) {
         for shard in &self.0.shards {
             let mut shard = shard.lock();
-            let expired = shard.extract_if(|key, _| !is_retained(key.fingerprint));
+            let expired = shard.extract_if(|key, _| fingerprints.contains(&{ key.fingerprint }));
             let blob_count = expired.filter(|(key, _)| key.is_pushable()).count();
             METRICS.sent_blobs.sub(blob_count as i64);
         }
@@ -305,7 +315,7 @@ impl SentBlobs {
     }
 
     fn get_shard(&self, key: Key) -> &Mutex<Shard> {
-        &self.0.shards[get_shard_index(key.fingerprint)]
+        &self.0.shards[(key.fingerprint >> 56) as usize % SHARD_COUNT]
     }
 
     /// Starts reporting to the other origins, and returns the route for their reports.

@@ -201,10 +201,11 @@ pub(super) async fn download_pack(
 
 pub(super) async fn download_snapshot(
     State(replicator): State<Replicator>,
+    requests: Body,
 ) -> Result<Body, rpc::Rejection> {
     let state = (replicator.0.catalog.read_barrier().await).map_err(RequestError::from)?;
     Ok(pack::encode_body(&(), move |output| {
-        state.write_snapshot(&mut *output)?;
+        state.serve_snapshot(|| Ok(pack::decode_body::<()>(requests)?.1), &mut *output)?;
         Ok(state.get_log_history().write_trailer(output)?)
     })
     .0)

@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use splitkey_admin_api::{format::format_count, pack, publishing::BATCH_LENGTH};
 use splitkey_bucket::{Bucket, layout::list_part_sizes};
 use splitkey_catalog::{
-    CatalogState,
+    CatalogState, ReleasedBlobs, RetainedBlobs,
     state::{BucketCommand, Namespace, ObjectId, ObjectName, StorePhase, StoredObject},
 };
 use splitkey_store::{BlobRef, Segment, VerifiedSegment};
@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::writer::ObjectWriter;
 use crate::{
     Replicator,
+    audit_cursor::SLICE_LENGTH,
     clock::read_time_bounds,
     inventory::{abbreviate_blob, iter_reserved_blobs},
     peer_api::{BucketUse, GetBucketUse},
@@ -50,8 +51,10 @@ struct Removal {
     unneeded: Vec<BlobRef>,
 }
 
-#[derive(Default)]
 struct Collector {
+    released: Arc<ReleasedBlobs>,
+    /// The last object that a round has examined in its turn.
+    cursor: Option<ObjectId>,
     /// Since when some member has not answered.
     silent_since: Option<Instant>,
     /// The takedowns of this version have left the bucket.
@@ -62,25 +65,54 @@ fn has_taken_down_member(object: &StoredObject, state: &CatalogState) -> bool {
     (object.members.iter()).any(|blob| state.get_takedowns().contains(blob))
 }
 
-/// Visits every retained blob. Unless `may_release_garbage`, it removes only what is taken down. Also
-/// returns whether a response still reads such content.
+/// Returns the objects that hold `released`, and those after `cursor` that have [`SLICE_LENGTH`] members
+/// together. Moves `cursor` past the latter.
+fn select_objects(
+    state: &CatalogState,
+    released: &[BlobRef],
+    cursor: &mut Option<ObjectId>,
+) -> BTreeSet<ObjectId> {
+    let (bucket, mut member_count) = (state.get_bucket(), 0);
+    let locations = released
+        .iter()
+        .filter_map(|blob| bucket.get_location(*blob));
+    let mut ids = BTreeSet::from_iter(locations.map(|location| location.object.id));
+    for object in bucket.iter_objects_after(cursor.take().unwrap_or_default()) {
+        ids.insert(object.name.id);
+        member_count += object.members.len();
+        if member_count >= SLICE_LENGTH {
+            *cursor = Some(object.name.id);
+            break;
+        }
+    }
+    ids
+}
+
+/// Returns the removals among `objects`. Unless `may_release_garbage`, it removes only what is taken down.
+/// Also returns whether a response still reads such content, and adds to `deferred` the garbage that must stay.
 fn plan_removals(
     state: &CatalogState,
+    retained: &RetainedBlobs,
+    objects: impl Iterator<Item = StoredObject>,
     held_blobs: &FxHashSet<BlobRef>,
     may_release_garbage: bool,
+    deferred: &ReleasedBlobs,
 ) -> (Vec<Removal>, bool) {
-    let mut retained = Vec::from_iter(iter_reserved_blobs(state).map(abbreviate_blob));
-    state.visit_retained_blobs(&CatalogState::default(), |blob| {
-        retained.push(abbreviate_blob(blob))
-    });
-    retained.sort_unstable();
+    let mut reserved = Vec::from_iter(iter_reserved_blobs(state).map(abbreviate_blob));
+    reserved.sort_unstable();
     let is_needed = |blob: &BlobRef| {
-        held_blobs.contains(blob)
-            || !state.get_takedowns().contains(blob)
-                && (!may_release_garbage || retained.binary_search(&abbreviate_blob(*blob)).is_ok())
+        let is_served = !state.get_takedowns().contains(blob);
+        if is_served
+            && (retained.contains(*blob) || reserved.binary_search(&abbreviate_blob(*blob)).is_ok())
+        {
+            return true;
+        }
+        let is_deferred = held_blobs.contains(blob) || (is_served && !may_release_garbage);
+        deferred.add_blobs(is_deferred.then_some(*blob));
+        is_deferred
     };
     let (bucket, mut removals, mut is_takedown_held) = (state.get_bucket(), Vec::new(), false);
-    for object in bucket.iter_objects(0) {
+    for object in objects {
         let members = (object.iter_locations())
             .filter(|(blob, location)| bucket.get_location(*blob) == Some(*location))
             .map(|(blob, _)| blob);
@@ -249,7 +281,12 @@ impl Replicator {
 }
 
 impl Collector {
-    async fn run_round(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
+    /// Examines the objects of `released` and a slice of the others, or all if those blobs are unknown.
+    async fn run_round(
+        &mut self,
+        replicator: &Replicator,
+        released: Option<Arc<[BlobRef]>>,
+    ) -> anyhow::Result<()> {
         let read_state = async || {
             anyhow::Ok(Arc::new(CatalogState::clone(
                 &*replicator.0.catalog.read_barrier().await?,
@@ -283,11 +320,36 @@ impl Collector {
             (!usage.is_complete).then(|| self.silent_since.unwrap_or_else(Instant::now));
         let may_release_garbage =
             (self.silent_since).is_none_or(|time| time.elapsed() >= SILENCE_TIMEOUT);
-        let planned_state = state.clone();
-        let planning = replicator.run_blocking(move |_| {
-            plan_removals(&planned_state, &usage.held_blobs, may_release_garbage)
+        let takedown_version = state.get_takedown_version();
+        // No location leads to a pack whose member has been released, or uploaded again.
+        let must_find_takedowns = !state.get_takedowns().is_empty()
+            && self.purged_takedown_version != Some(takedown_version);
+        let (planned_state, deferred, mut cursor) =
+            (state.clone(), self.released.clone(), self.cursor);
+        let planning = replicator.run_blocking(move |inner| {
+            let (state, bucket) = (&*planned_state, planned_state.get_bucket());
+            let retained = inner.catalog.get_blob_index().get_blobs(state)?;
+            let selected = released.map(|blobs| select_objects(state, &blobs, &mut cursor));
+            let objects: &mut dyn Iterator<Item = StoredObject> = match &selected {
+                None => &mut bucket.iter_objects(0),
+                Some(ids) if must_find_takedowns => &mut bucket.iter_objects(0).filter(|object| {
+                    ids.contains(&object.name.id) || has_taken_down_member(object, state)
+                }),
+                Some(ids) => &mut ids.iter().filter_map(|id| bucket.get_object(*id)),
+            };
+            let held_blobs = &usage.held_blobs;
+            let plan = plan_removals(
+                state,
+                &retained,
+                objects,
+                held_blobs,
+                may_release_garbage,
+                &deferred,
+            );
+            anyhow::Ok((plan, cursor))
         });
-        let (mut removals, is_takedown_held) = planning.await;
+        let (mut removals, is_takedown_held);
+        ((removals, is_takedown_held), self.cursor) = planning.await?;
         removals.sort_by_key(|removal| removal.needed.is_empty());
         let pack_count = removals.partition_point(|removal| !removal.needed.is_empty());
         let mut blocking_count = 0;
@@ -299,7 +361,8 @@ impl Collector {
                 .iter()
                 .flat_map(|removal| removal.unneeded.iter().copied()),
         );
-        let takedown_version = state.get_takedown_version();
+        // A release skips the objects of a recent reservation.
+        self.released.add_blobs(unneeded.iter().copied());
         for blobs in unneeded.chunks(BATCH_LENGTH).map(Vec::from) {
             let command = BucketCommand::ReleaseBlobs {
                 blobs,
@@ -337,7 +400,17 @@ fn needs_collection(state: &CatalogState) -> bool {
 }
 
 pub(super) async fn collect_periodically(replicator: Replicator) {
-    let (mut collector, mut ended_at) = (Collector::default(), Instant::now());
+    let mut collector = Collector {
+        released: replicator
+            .0
+            .catalog
+            .get_blob_index()
+            .subscribe_to_releases(),
+        cursor: None,
+        silent_since: None,
+        purged_takedown_version: None,
+    };
+    let mut ended_at = Instant::now();
     loop {
         replicator.wait_for_state(needs_collection).await;
         splitkey_link::wait_for_tick(MIN_INTERVAL).await;
@@ -350,9 +423,16 @@ pub(super) async fn collect_periodically(replicator: Replicator) {
         drop(state);
         if !replicator.is_leader() {
             *error.lock() = None;
+            collector.released.mark_unknown();
         } else if has_takedown || ended_at.elapsed() >= replicator.0.config.audit_interval {
             let started_at = Instant::now();
-            let result = collector.run_round(&replicator).await;
+            let released = collector.released.take_blobs().map(Arc::from);
+            let result = collector.run_round(&replicator, released.clone()).await;
+            match (&result, released) {
+                (Ok(()), _) => {}
+                (Err(_), Some(blobs)) => collector.released.add_blobs(blobs.iter().copied()),
+                (Err(_), None) => collector.released.mark_unknown(),
+            }
             let cause = result.err().map(|error| format!("{error:#}"));
             if let Some(cause) = cause.as_ref().filter(|_| error.lock().is_none()) {
                 tracing::warn!("cannot collect the bucket's garbage: {cause}");

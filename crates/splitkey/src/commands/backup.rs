@@ -24,7 +24,8 @@ use splitkey_store::{BlobRef, BlobStore};
 use crate::{
     admin::{Admin, ConnectionOptions},
     backup::{
-        BackupDirectory, DamagedCatalog, SavedCatalog, list_retained_blobs, warn_about_blobs,
+        BackupDirectory, DamagedCatalog, SavedCatalog, catch_damaged_pages, list_retained_blobs,
+        warn_about_blobs,
     },
 };
 
@@ -46,13 +47,33 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    catch_damaged_pages(arguments.directory.clone(), update_backup(arguments)).await
+}
+
+async fn update_backup(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let (admin, session) = arguments.connection.connect_with_admin().await?;
-    let backup = BackupDirectory::open(directory)?;
+    let mut backup = BackupDirectory::open(directory)?;
+    let describe_failure = || format!("cannot write in {directory:?}");
+    backup
+        .pages
+        .prepare_writes()
+        .with_context(describe_failure)?;
+    let previous = match arguments.verify {
+        true => backup.read_verified_catalog(),
+        false => backup.read_catalog(),
+    };
+    if arguments.verify && !matches!(previous, Ok(Some(_))) {
+        backup.pages.start_empty_store();
+    }
+    let pages = &backup
+        .pages
+        .get_current_store()
+        .with_context(describe_failure)?;
     let store = &backup.store;
-    let previous = match backup.read_catalog() {
+    let previous = match previous {
         Err(error) if arguments.verify && error.is::<DamagedCatalog>() => {
-            let mut retained = list_retained_blobs(&session.download_catalog().await?.0);
+            let mut retained = list_retained_blobs(&session.download_catalog(pages).await?.0);
             retained.extend(backup.list_preserved_blobs()?);
             for blob in store.list() {
                 ensure!(
@@ -68,11 +89,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let previous = previous.unwrap_or_default();
     let fetch_catalog = async || {
-        let (time, (state, log_history)) = (get_unix_time(), session.download_catalog().await?);
+        let (time, (state, log_history)) =
+            (get_unix_time(), session.download_catalog(pages).await?);
         let catalog = SavedCatalog {
             time,
             state,
             log_history,
+            store_number: None,
         };
         let is_descendant = catalog.prove_descent_from(&previous);
         let (state, previous) = (&catalog.state, &previous.state);

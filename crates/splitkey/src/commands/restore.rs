@@ -22,7 +22,10 @@ use splitkey_publisher::{
 use splitkey_store::{BlobRef, BlobStore, ReadError, create_private_directory};
 
 use crate::{
-    backup::{BackupDirectory, CATALOG_FILE, SavedCatalog, list_retained_blobs, warn_about_blobs},
+    backup::{
+        BackupDirectory, CATALOG_FILE, SavedCatalog, catch_damaged_pages, list_retained_blobs,
+        warn_about_blobs,
+    },
     config::load_config,
     renewal::load_credentials,
 };
@@ -62,6 +65,10 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    catch_damaged_pages(arguments.directory.clone(), restore_backup(arguments)).await
+}
+
+async fn restore_backup(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let config: OriginConfig = load_config(&arguments.config)?;
     let name = load_credentials(&config.credentials)?
@@ -94,7 +101,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let backup = BackupDirectory::open(directory)?;
     let SavedCatalog {
         time, mut state, ..
-    } = backup.read_catalog()?.with_context(describe_absence)?;
+    } = backup
+        .read_verified_catalog()?
+        .with_context(describe_absence)?;
     let generation = state.generation();
     // In an earlier format, the next commit would take the number of a lost generation.
     state.apply(Command::RaiseFormat(FormatVersion::LATEST))?;

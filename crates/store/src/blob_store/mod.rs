@@ -23,7 +23,10 @@ use tokio::sync::{Notify, broadcast};
 
 use self::commit::sync_paths;
 pub(crate) use self::read::READ_SIZE;
-pub use self::read::{ProofCache, ReadError};
+pub use self::{
+    presence::StoreSection,
+    read::{ProofCache, ReadError},
+};
 use crate::{
     BlobRef, RemoteReader,
     blob_file::BlobFile,

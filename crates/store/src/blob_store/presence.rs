@@ -14,8 +14,18 @@ use crate::{
     blob_file::get_file_size,
     io_mode::IoMode,
     layout::{format_relative_path, list_directory},
-    pack::Location,
+    pack::{Location, PackId},
 };
+
+/// One directory or pack of a store.
+#[derive(Clone, Copy)]
+pub struct StoreSection(SectionKind);
+
+#[derive(Clone, Copy)]
+enum SectionKind {
+    Directory(u8),
+    Pack(PackId),
+}
 
 impl BlobStore {
     /// Tells, with at most one `stat`, whether `blob` is durable, of full length and not known to be corrupt.
@@ -77,27 +87,44 @@ impl BlobStore {
         (self.0.packs.find_blob(blob).is_some() || has_file()) && self.is_reliable(blob)
     }
 
-    /// Lists every copy of a blob, corrupt ones included, one directory or pack at a time.
+    /// Lists every copy of a blob, corrupt ones included, one section at a time.
     pub fn list(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
-        self.list_files().chain(self.0.packs.list_blobs())
+        self.list_selected(|_, _| true)
     }
 
     /// Lists the blobs for which [`Self::contains`] holds, with one `stat` for each pack.
     pub fn list_intact(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
-        let files =
-            (self.list_files()).filter(|blob| !matches!(blob, Ok(blob) if !self.contains(*blob)));
-        let packed = (self.0.packs.list_blobs())
-            .filter(|blob| !matches!(blob, Ok(blob) if !self.is_reliable(*blob)));
-        files.chain(packed)
+        self.list_selected(|section, blob| match section.0 {
+            SectionKind::Directory(_) => self.contains(blob),
+            SectionKind::Pack(_) => self.is_reliable(blob),
+        })
     }
 
-    fn list_files(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
-        (0..=u8::MAX).flat_map(
-            |prefix| match list_directory(&self.get_shard_directory(prefix)) {
-                Ok(blobs) => blobs.into_iter().map(Ok).collect(),
-                Err(error) => vec![Err(error)],
-            },
-        )
+    fn list_selected(
+        &self,
+        is_selected: impl Fn(StoreSection, BlobRef) -> bool,
+    ) -> impl Iterator<Item = io::Result<BlobRef>> {
+        (self.iter_sections()).flat_map(move |section| match self.list_section(section) {
+            Ok(blobs) => Vec::from_iter(
+                (blobs.into_iter().filter(|blob| is_selected(section, *blob))).map(Ok),
+            ),
+            Err(error) => vec![Err(error)],
+        })
+    }
+
+    pub fn iter_sections(&self) -> impl Iterator<Item = StoreSection> {
+        let packs = std::iter::once_with(|| self.0.packs.list_packs()).flatten();
+        ((0..=u8::MAX).map(SectionKind::Directory))
+            .chain(packs.map(SectionKind::Pack))
+            .map(StoreSection)
+    }
+
+    /// Lists every copy of a blob in `section`, corrupt ones included.
+    pub fn list_section(&self, section: StoreSection) -> io::Result<Vec<BlobRef>> {
+        match section.0 {
+            SectionKind::Directory(prefix) => list_directory(&self.get_shard_directory(prefix)),
+            SectionKind::Pack(id) => self.0.packs.list_blobs(id),
+        }
     }
 
     fn is_reliable(&self, blob: BlobRef) -> bool {

@@ -182,26 +182,28 @@ impl Packs {
         self.remove_entry(&mut self.state.lock(), blob);
     }
 
-    /// Lists the live blobs, one pack at a time, and removes those whose entry or pack is lost.
-    pub fn list_blobs(&self) -> impl Iterator<Item = io::Result<BlobRef>> {
-        let ids = Vec::from_iter(self.state.lock().live_counts.keys().copied());
-        ids.into_iter().flat_map(|id| {
-            self.run_locked(|state| match self.read_entries(id) {
-                Ok(Some(mut entries)) => {
-                    entries.retain(|entry| self.is_live(id, *entry));
-                    self.remove_lost_entries(state, id, &entries);
-                    entries.iter().map(|entry| Ok(entry.blob)).collect()
-                }
+    pub fn list_packs(&self) -> Vec<PackId> {
+        Vec::from_iter(self.state.lock().live_counts.keys().copied())
+    }
+
+    /// Lists the live blobs of pack `id`, and removes those whose entry or pack is lost.
+    pub fn list_blobs(&self, id: PackId) -> io::Result<Vec<BlobRef>> {
+        self.run_locked(|state| {
+            // It has been erased since it was listed.
+            if !state.live_counts.contains_key(&id) {
+                return Ok(Vec::new());
+            }
+            let Some(mut entries) = self.read_entries(id)? else {
                 // The failure may be transient, so the file stays for `reload_unreadable_packs`.
-                Ok(None) => {
-                    self.remove_lost_entries(state, id, &[]);
-                    state.live_counts.remove(&id);
-                    state.dirty_packs.remove(&id);
-                    state.unreadable_packs.insert(id);
-                    Vec::new()
-                }
-                Err(error) => vec![Err(error)],
-            })
+                self.remove_lost_entries(state, id, &[]);
+                state.live_counts.remove(&id);
+                state.dirty_packs.remove(&id);
+                state.unreadable_packs.insert(id);
+                return Ok(Vec::new());
+            };
+            entries.retain(|entry| self.is_live(id, *entry));
+            self.remove_lost_entries(state, id, &entries);
+            Ok(Vec::from_iter(entries.iter().map(|entry| entry.blob)))
         })
     }
 

@@ -69,6 +69,8 @@ pub(super) struct CacheDisk {
     directory: File,
     owned: Index,
     copies: Index,
+    /// Only of indexed segments. Opening a file costs more than reading 16 KiB of it.
+    open_files: Cache<Segment, Arc<File>>,
     evictions: Evictions,
     /// Held while the capacities are computed and applied.
     insertion_lock: Mutex<()>,
@@ -82,29 +84,36 @@ fn format_shard_name(segment: Segment) -> String {
 const CLASS_SUFFIXES: [(CacheClass, &str); 2] =
     [(CacheClass::Owned, "owned"), (CacheClass::Copy, "copy")];
 
+pub fn format_segment_name(segment: Segment, class: CacheClass) -> String {
+    let (name, suffix) = (
+        format_file_name(segment.blob),
+        CLASS_SUFFIXES[class as usize].1,
+    );
+    format!("{name}.{}.{suffix}", segment.index)
+}
+
 fn format_path(segment: Segment, class: CacheClass) -> String {
-    let (shard, name) = (format_shard_name(segment), format_file_name(segment.blob));
     format!(
-        "{shard}/{name}.{}.{}",
-        segment.index, CLASS_SUFFIXES[class as usize].1
+        "{}/{}",
+        format_shard_name(segment),
+        format_segment_name(segment, class)
     )
 }
 
-fn parse_segment_name(name: &str) -> Option<(Segment, CacheClass)> {
+/// Accepts only the results of [`format_segment_name`].
+pub fn parse_segment_name(name: &str) -> Option<(Segment, CacheClass)> {
     let (blob, rest) = name.split_once('.')?;
     let (index, suffix) = rest.split_once('.')?;
     let segment = Segment {
         blob: parse_file_name(blob)?,
         index: index.parse().ok()?,
     };
-    Some((
-        segment,
-        CLASS_SUFFIXES.iter().find(|(_, known)| *known == suffix)?.0,
-    ))
+    let class = CLASS_SUFFIXES.iter().find(|(_, known)| *known == suffix)?.0;
+    (format_segment_name(segment, class) == name).then_some((segment, class))
 }
 
 impl CacheDisk {
-    pub fn open(config: &CacheDiskConfig) -> io::Result<Arc<Self>> {
+    pub fn open(config: &CacheDiskConfig, max_open_count: usize) -> io::Result<Arc<Self>> {
         create_private_directory(&config.directory)?;
         check_format_version(&config.directory, FORMAT_NAME, 1)?;
         let evictions = Evictions::default();
@@ -124,6 +133,7 @@ impl CacheDisk {
             directory: File::open(&config.directory)?,
             owned: create_index(),
             copies: create_index(),
+            open_files: Cache::new(max_open_count),
             evictions,
             insertion_lock: Mutex::default(),
             has_failed: AtomicBool::new(false),
@@ -164,8 +174,22 @@ impl CacheDisk {
         self.has_failed.load(Relaxed)
     }
 
-    pub fn open_file(&self, segment: Segment, class: CacheClass, mode: IoMode) -> io::Result<File> {
-        mode.open_file(&self.directory, &format_path(segment, class))
+    pub fn open_file(
+        &self,
+        segment: Segment,
+        class: CacheClass,
+        mode: IoMode,
+    ) -> io::Result<Arc<File>> {
+        if let Some(file) = self.open_files.get(&segment) {
+            return Ok(file);
+        }
+        let file = Arc::new(mode.open_file(&self.directory, &format_path(segment, class))?);
+        self.open_files.insert(segment, file.clone());
+        // A descriptor would keep the content of a concurrent removal on the disk.
+        if !self.contains(segment) {
+            self.open_files.remove(&segment);
+        }
+        Ok(file)
     }
 
     pub fn write_segment(&self, content: &VerifiedSegment, class: CacheClass) -> io::Result<()> {
@@ -242,6 +266,7 @@ impl CacheDisk {
     pub fn remove_segment(&self, segment: Segment) -> io::Result<()> {
         self.owned.remove(&segment);
         self.copies.remove(&segment);
+        self.open_files.remove(&segment);
         CLASS_SUFFIXES.iter().try_for_each(|(class, _)| {
             let result = unlinkat(
                 &self.directory,

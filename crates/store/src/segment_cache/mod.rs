@@ -13,7 +13,10 @@ use std::{
     },
 };
 
+use rustix::process::{Resource, getrlimit};
+
 use self::disk::CacheDisk;
+pub use self::disk::{format_segment_name, parse_segment_name};
 use crate::{
     BlobRef, ReadError, RendezvousSeed, Segment, VerifiedSegment, blob_file::BlobFile,
     io_mode::IoMode,
@@ -21,6 +24,11 @@ use crate::{
 
 /// Also the limit of a blob in a bucket.
 pub const MAX_CACHED_BLOB_SIZE: u64 = 1 << 40;
+
+/// Each keeps about 1.5 KiB of the kernel's memory.
+const MAX_OPEN_FILE_COUNT: u64 = 32_768;
+/// The rest of the process's descriptors are for sockets and other files.
+const DESCRIPTOR_LIMIT_DIVISOR: u64 = 16;
 
 /// Decides what a full cache evicts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +68,12 @@ impl SegmentCache {
     /// its error.
     pub fn open(configs: &[CacheDiskConfig]) -> (Self, Vec<io::Error>) {
         let mut errors = Vec::new();
-        let open_disk = |config| (CacheDisk::open(config).map_err(|error| errors.push(error))).ok();
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let max_open_count = (descriptor_limit / DESCRIPTOR_LIMIT_DIVISOR).min(MAX_OPEN_FILE_COUNT);
+        let max_open_count = max_open_count as usize / configs.len().max(1);
+        let open_disk = |config| {
+            (CacheDisk::open(config, max_open_count).map_err(|error| errors.push(error))).ok()
+        };
         let cache = Self {
             disks: configs.iter().filter_map(open_disk).collect(),
             unopened_disk_count: errors.len() as u64,

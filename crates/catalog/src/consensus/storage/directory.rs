@@ -45,6 +45,21 @@ pub fn check_format_marker(path: &Path) -> io::Result<()> {
     splitkey_store::check_format_version(path, FORMAT_NAME, version.get_number() as u32)
 }
 
+/// Atomically replaces the file at `path` with what `write_content` writes, or leaves it unchanged
+/// after an error. The replacement is durable once the directory is synced.
+pub fn replace_file(
+    path: &Path,
+    write_content: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<File> {
+    let temporary_path = path.with_extension("tmp");
+    let file = File::create(&temporary_path)?;
+    write_content(&file)
+        .and_then(|()| file.sync_all())
+        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+    fs::rename(temporary_path, path)?;
+    Ok(file)
+}
+
 impl Directory {
     /// Makes an earlier release refuse files of format `version`, which it would take for damaged.
     pub fn update_format_marker(&self, version: FormatVersion) -> io::Result<()> {
@@ -58,20 +73,13 @@ impl Directory {
         self.handle.sync_all()
     }
 
-    /// Atomically replaces the file `name` with what `write_content` writes, or leaves it unchanged
-    /// after an error. The replacement is durable once the directory is synced.
+    /// See [`replace_file`].
     pub fn replace_file(
         &self,
         name: &str,
         write_content: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<File> {
-        let temporary_path = self.path.join(name).with_extension("tmp");
-        let file = File::create(&temporary_path)?;
-        write_content(&file)
-            .and_then(|()| file.sync_all())
-            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-        fs::rename(temporary_path, self.path.join(name))?;
-        Ok(file)
+        replace_file(&self.path.join(name), write_content)
     }
 
     /// Links the file `name`, if it exists, under a second name for an operator to inspect.

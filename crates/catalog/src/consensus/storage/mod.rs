@@ -1,5 +1,6 @@
 //! The catalog directory: one log file, one snapshot file, and the store with that snapshot's pages.
 
+mod blob_index;
 mod directory;
 mod frames;
 mod log_file;
@@ -21,25 +22,30 @@ use std::{
 
 use anyhow::Context;
 use backon::{BlockingRetryable, ConstantBuilder};
+use splitkey_pages::list_stores;
 use tokio::sync::Semaphore;
 
-use self::{
-    directory::{DAMAGED_EXTENSION, DIVERGED_EXTENSION, Directory, LOG_FILE, SNAPSHOT_FILE},
-    log_file::{LogContent, LogFile, is_read_error},
-    page_stores::{PageStores, list_stores},
-    state_machine::PageLoadError,
-};
 pub use self::{
+    blob_index::{BlobIndex, ReleasedBlobs, RetainedBlobs},
     log_file::DiskCondition,
     log_store::LogStore,
     snapshot_file::{SnapshotContent, read_snapshot, write_snapshot},
     state_machine::{Applied, Progress, StateMachine, StateStore},
+};
+use self::{
+    directory::{DAMAGED_EXTENSION, DIVERGED_EXTENSION, Directory, LOG_FILE, SNAPSHOT_FILE},
+    log_file::{LogContent, LogFile, is_read_error},
+    page_stores::PageStores,
+    state_machine::PageLoadError,
 };
 use super::{metrics::METRICS, position::SharedPosition, types::get_epoch};
 use crate::state::FormatVersion;
 
 const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_READ_RETRY_COUNT: usize = 4;
+const BLOB_INDEX_DIRECTORY: &str = "blob-index";
+/// The blob index has a cache of its own, this many times smaller than the catalog's.
+const BLOB_INDEX_CACHE_DIVISOR: usize = 8;
 
 /// Repeats `read` while the operating system fails it. Blocks.
 fn retry_read<T>(name: &str, read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
@@ -62,6 +68,7 @@ fn retry_read<T>(name: &str, read: impl FnMut() -> io::Result<T>) -> io::Result<
 pub struct Storage {
     pub log: LogStore,
     pub state: Arc<StateStore>,
+    pub blob_index: Arc<BlobIndex>,
     /// Has a permit taken for each byte of the large commands that this leader is committing.
     pub proposed_bytes: Semaphore,
     directory: Arc<Directory>,
@@ -112,13 +119,25 @@ impl Storage {
                 position,
             )),
             log,
+            blob_index: Arc::new(BlobIndex::new(
+                path.join(BLOB_INDEX_DIRECTORY),
+                cache_size / BLOB_INDEX_CACHE_DIVISOR,
+            )),
             proposed_bytes: Semaphore::new(Semaphore::MAX_PERMITS),
             directory,
         })
     }
 
-    /// Reads both files and keeps what is undamaged. Neither is changed before the log is. Blocks.
+    /// Blocks.
     pub fn load(&self) {
+        self.blob_index.load_checkpoint(|| {
+            self.load_snapshot_and_log();
+            self.state.pages.get_current().store
+        });
+    }
+
+    /// Reads both files and keeps what is undamaged. Neither is changed before the log is. Blocks.
+    fn load_snapshot_and_log(&self) {
         let snapshot_result = retry_read(SNAPSHOT_FILE, || self.state.load_snapshot());
         let repair_request = (snapshot_result.is_err()).then(|| self.state.create_save_request());
         let mut content = LogContent::default();
@@ -177,6 +196,7 @@ impl Storage {
     /// afterwards.
     pub fn close(&self) {
         self.log.stop_writer();
+        self.blob_index.close();
         self.state
             .pages
             .list_open()

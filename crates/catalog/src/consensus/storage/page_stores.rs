@@ -1,18 +1,16 @@
 //! The page stores in the catalog directory. The snapshot file names the one that has its pages.
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use splitkey_pages::{PageStore, PinnedManifest};
+use splitkey_pages::{PageStore, PinnedManifest, format_store_name, list_stores};
 
 use super::directory::{KEPT_COPY_EXTENSIONS, SNAPSHOT_FILE};
-
-const NAME_PREFIX: &str = "pages-";
 
 #[derive(Clone)]
 pub struct NumberedStore {
@@ -34,19 +32,8 @@ pub struct PageStores {
     stores: Mutex<Stores>,
 }
 
-/// Returns the number and the path of each store.
-pub(super) fn list_stores(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
-    let mut stores = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
-        let number = (name.to_str()).and_then(|name| name.strip_prefix(NAME_PREFIX)?.parse().ok());
-        stores.extend(number.map(|number| (number, path)));
-    }
-    Ok(stores)
-}
-
 fn open_store(directory: &Path, number: u64, cache_size: usize) -> NumberedStore {
-    let store = PageStore::open(directory.join(format!("{NAME_PREFIX}{number}")), cache_size);
+    let store = PageStore::open(directory.join(format_store_name(number)), cache_size);
     NumberedStore { number, store }
 }
 
@@ -107,12 +94,20 @@ impl PageStores {
         self.select_store(self.find_last_number() + u64::from(self.has_kept_snapshot()));
     }
 
+    /// Starts an empty store. Blocks.
+    pub(super) fn select_new_store(&self) {
+        self.select_store(self.find_last_number() + 1);
+    }
+
     /// Starts an empty store, which the next snapshot or a peer fills. Does nothing while an earlier
     /// replacement is unfinished, because a failing disk would fill up with stores. Blocks.
     pub fn replace_damaged_store(&self) {
         if !std::mem::replace(&mut self.stores.lock().is_replacing, true) {
             let number = self.find_last_number() + 1;
-            tracing::error!("the catalog's page store is damaged; moving to {NAME_PREFIX}{number}");
+            tracing::error!(
+                "the catalog's page store is damaged; moving to {}",
+                format_store_name(number)
+            );
             let damaged = self.get_current().store;
             damaged.set_replacement(self.select_store(number));
         }

@@ -10,7 +10,7 @@ use splitkey_link::{ClusterId, ClusterIdentity};
 use splitkey_pages::PagedMap;
 use splitkey_store::{BlobRef, Segment, stream::get_encoded_size};
 
-use crate::state::{CatalogState, Outcome, PublicationId, Rejection};
+use crate::state::{CatalogState, Outcome, PublicationId, Rejection, prefetch::prefetch_pages};
 
 /// Where published content must be durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -228,7 +228,11 @@ impl BucketState {
             let nonce = u64::MAX;
             ObjectId { epoch, nonce }
         });
-        (self.objects.iter_after(&last_earlier))
+        self.iter_objects_after(last_earlier)
+    }
+
+    pub fn iter_objects_after(&self, id: ObjectId) -> impl Iterator<Item = StoredObject> {
+        (self.objects.iter_after(&id))
             .filter(|item| item.location_count > 0)
             .filter_map(|item| self.get_object(*item.key()))
     }
@@ -261,6 +265,7 @@ impl BucketState {
         if self.objects.get(&id).is_some() || members.is_empty() {
             return;
         }
+        prefetch_pages(&object.members, |blob| drop(self.locations.get(blob)));
         let entry = ObjectEntry {
             namespace: object.name.namespace,
             reserved_epoch: self.summary.epoch,

@@ -119,6 +119,22 @@ fn check_generations(state: &CatalogState, trees: &HashMap<u64, Tree>, seed: u64
     partial.len()
 }
 
+pub(crate) fn apply_random_step(random: &mut Xoshiro256PlusPlus, state: &mut CatalogState) {
+    let archives = Vec::from_iter(state.iter_histories().map(|(archive, _)| archive.clone()));
+    let command = match archives.choose(random) {
+        Some(archive) if random.random_bool(0.03) => {
+            let last_generation = state.generation().saturating_sub(random.random_range(0..6));
+            let first_generation = last_generation.saturating_sub(random.random_range(0..12));
+            state.create_expiry_command(vec![HistoryExpiry {
+                archive: archive.clone(),
+                generations: Vec::from_iter(first_generation..=last_generation),
+            }])
+        }
+        _ => Some(generate_command(random, state, FormatVersion::LATEST)),
+    };
+    let _ = command.map(|command| state.apply(command));
+}
+
 /// The format rises at random, so this covers the view of each earlier format and its migration.
 #[test]
 fn random_histories_compose_the_trees_that_were_committed() {
@@ -128,22 +144,7 @@ fn random_histories_compose_the_trees_that_were_committed() {
         let (mut state, mut trees) = (create_state_in(FormatVersion(6 + seed % 2)), HashMap::new());
         for step in 0..250 {
             let earlier = state.clone();
-            let archives =
-                Vec::from_iter(state.iter_histories().map(|(archive, _)| archive.clone()));
-            let command = match archives.choose(&mut random) {
-                Some(archive) if random.random_bool(0.03) => {
-                    let last_generation =
-                        state.generation().saturating_sub(random.random_range(0..6));
-                    let first_generation =
-                        last_generation.saturating_sub(random.random_range(0..12));
-                    state.create_expiry_command(vec![HistoryExpiry {
-                        archive: archive.clone(),
-                        generations: Vec::from_iter(first_generation..=last_generation),
-                    }])
-                }
-                _ => Some(generate_command(&mut random, &state, FormatVersion::LATEST)),
-            };
-            let _ = command.map(|command| state.apply(command));
+            apply_random_step(&mut random, &mut state);
             trees.insert(state.generation(), state.get_current_tree().clone());
             if step % 25 == 24 {
                 partial_count += check_generations(&state.reload_snapshot(), &trees, seed);

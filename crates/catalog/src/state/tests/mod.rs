@@ -6,6 +6,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
+pub(crate) use self::archives::apply_random_step;
 use super::*;
 
 mod archives;
@@ -119,7 +120,7 @@ impl CatalogState {
         Self::read_snapshot(&self.encode_snapshot()[..]).unwrap()
     }
 
-    fn publish_changes(&mut self, changes: &str) -> Outcome {
+    pub(crate) fn publish_changes(&mut self, changes: &str) -> Outcome {
         let id = self.stage_at(parse_changes(changes), NOW)?;
         self.apply(self.build_commit(id))
     }
@@ -174,7 +175,7 @@ fn create_expiry(archive: &str, last_generation: u64) -> Command {
     }])
 }
 
-fn create_state_in(format: FormatVersion) -> CatalogState {
+pub(crate) fn create_state_in(format: FormatVersion) -> CatalogState {
     let mut state = CatalogState::default();
     state.apply(Command::RaiseFormat(format)).unwrap();
     state

@@ -1,0 +1,119 @@
+//! The page stores of a backup. Each run adds only the pages that have changed (journal/backup.md).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use splitkey_catalog::{CatalogState, state::StoredState};
+use splitkey_pages::{PageStore, SavedManifest, format_store_name, list_stores};
+use splitkey_store::create_private_directory;
+
+const CACHE_SIZE: usize = 128 << 20;
+/// Takes the place of a whole snapshot's format version.
+pub const MANIFEST_TAG: &[u8; 8] = b"manifes7";
+
+/// What a catalog file has instead of the pages.
+#[derive(Serialize, Deserialize)]
+struct SavedPages {
+    store_number: u64,
+    manifest: SavedManifest,
+}
+
+pub struct BackupPages {
+    directory: PathBuf,
+    stores: Mutex<BTreeMap<u64, Arc<PageStore>>>,
+    /// The store that takes new pages.
+    current_number: u64,
+}
+
+/// Gives each file in `directory` an inode of its own. SQLite writes in place, which would damage a snapshot
+/// made of hard links.
+fn unshare_files(directory: &Path) -> io::Result<()> {
+    let temporary_path = directory.join("copy.tmp");
+    for entry in fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()? {
+        if entry.path() != temporary_path && entry.metadata()?.nlink() > 1 {
+            let _ = fs::remove_file(&temporary_path);
+            fs::copy(entry.path(), &temporary_path)?;
+            File::open(&temporary_path)?.sync_all()?;
+            fs::rename(&temporary_path, entry.path())?;
+        }
+    }
+    File::open(directory)?.sync_all()
+}
+
+impl BackupPages {
+    pub fn new(directory: &Path) -> io::Result<Self> {
+        let numbers = list_stores(directory)?.into_iter().map(|store| store.0);
+        Ok(Self {
+            directory: directory.into(),
+            stores: Mutex::default(),
+            current_number: numbers.max().unwrap_or(1),
+        })
+    }
+
+    /// Must precede the first read if the backup is to be changed.
+    pub fn prepare_writes(&self) -> io::Result<()> {
+        let path = self.directory.join(format_store_name(self.current_number));
+        match path.try_exists()? {
+            true => unshare_files(&path),
+            false => Ok(()),
+        }
+    }
+
+    /// Makes the next download complete, because the stored pages may be damaged.
+    pub fn start_empty_store(&mut self) {
+        self.current_number += 1;
+    }
+
+    fn get_store(&self, number: u64) -> Arc<PageStore> {
+        let path = self.directory.join(format_store_name(number));
+        (self.stores.lock().entry(number))
+            .or_insert_with(|| PageStore::open(path, CACHE_SIZE))
+            .clone()
+    }
+
+    pub fn get_current_store(&self) -> io::Result<Arc<PageStore>> {
+        create_private_directory(&self.directory.join(format_store_name(self.current_number)))?;
+        Ok(self.get_store(self.current_number))
+    }
+
+    /// Makes the pages of `stored` durable, and writes what [`Self::read_state`] needs.
+    pub fn write_state(&self, stored: &StoredState, mut output: impl Write) -> io::Result<()> {
+        let saved = SavedPages {
+            store_number: self.current_number,
+            manifest: self.get_current_store()?.save_value(stored)?.manifest,
+        };
+        output.write_all(&postcard::to_vec(&saved).map_err(io::Error::other)?)
+    }
+
+    /// Returns the state and the number of its store, and advances `input` past it.
+    pub fn read_state(&self, input: &mut &[u8]) -> io::Result<(CatalogState, u64)> {
+        let saved: SavedPages;
+        (saved, *input) = postcard::take_from_bytes(input).map_err(io::Error::other)?;
+        let store = self.get_store(saved.store_number);
+        let state = CatalogState::from_stored_state(store.load_value(&saved.manifest)?)?;
+        Ok((state, saved.store_number))
+    }
+
+    /// Deletes the stores other than the current one and `used_numbers`, and the pages of the current one
+    /// that no state in this process has. Every catalog of the backup must be loaded.
+    pub fn remove_unused_pages(&self, used_numbers: &BTreeSet<u64>) -> io::Result<()> {
+        for (number, path) in list_stores(&self.directory)? {
+            if number != self.current_number && !used_numbers.contains(&number) {
+                fs::remove_dir_all(path)?;
+            }
+        }
+        let store = self.get_store(self.current_number);
+        match store.is_collection_due() {
+            true => store.collect_garbage().map(drop),
+            false => Ok(()),
+        }
+    }
+}
