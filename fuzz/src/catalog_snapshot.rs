@@ -1,7 +1,9 @@
 //! A snapshot that loads can be queried, and its saved copy loads to the same state.
 
 use splitkey_catalog::catch_read_error;
-use splitkey_catalog::state::{CatalogPath, CatalogState, Change, Command, Content, PublicationId};
+use splitkey_catalog::state::{
+    CatalogPath, CatalogState, Change, Command, Content, FormatVersion, PublicationId,
+};
 use splitkey_store::BlobRef;
 
 const PATHS: [&str; 4] = ["pool/a_1+b~rc1.deb", "pool/<b>", "replaced", "latest"];
@@ -55,7 +57,10 @@ fn encode_state(state: &CatalogState) -> Vec<u8> {
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
-    vec![encode_state(&create_state())]
+    let (earlier, mut latest) = (create_state(), create_state());
+    (latest.apply(Command::RaiseFormat(FormatVersion::LATEST))).unwrap();
+    assert_eq!(latest.get_format_version(), FormatVersion::LATEST);
+    vec![encode_state(&earlier), encode_state(&latest)]
 }
 
 pub fn check_input(input: &[u8]) {

@@ -1,6 +1,8 @@
 //! Fuzz targets. Each module has valid seed inputs, and a check that panics on a violated property.
 //! `fuzz/run` drives one with libFuzzer; the test runs all of them on seeded mutations.
 
+mod bucket_key;
+mod cache_file_name;
 mod catalog_snapshot;
 mod change_list;
 mod cidr_map;
@@ -29,7 +31,7 @@ macro_rules! list_targets {
     };
 }
 
-pub static TARGETS: [Target; 11] = list_targets!(catalog_snapshot change_list cidr_map client_rules expected_cluster frames http_request join_token manifest network_list verified_stream);
+pub static TARGETS: [Target; 13] = list_targets!(bucket_key cache_file_name catalog_snapshot change_list cidr_map client_rules expected_cluster frames http_request join_token manifest network_list verified_stream);
 
 #[test]
 fn targets_hold_on_mutations_of_their_seeds() {

@@ -1,4 +1,4 @@
-//! Requests to the bucket. Keys are `PREFIX/CLUSTER_ID-CLUSTER_EPOCH/EPOCH/NONCE.PART`.
+//! Requests to the bucket.
 
 use std::{
     collections::BTreeMap,
@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{
     GetOptions, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3, path::Path,
 };
-use splitkey_catalog::state::{BlobLocation, Namespace, ObjectId, ObjectName, StoredObject};
+use splitkey_catalog::state::{BlobLocation, Namespace, ObjectName, StoredObject};
 use splitkey_store::{Segment, VerifiedSegment};
 use tokio::{runtime::Runtime, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -105,20 +105,6 @@ impl Bucket {
         self.0.health.try_acquire_hedge()
     }
 
-    fn get_epoch_path(&self, namespace: Namespace, epoch: u32) -> Path {
-        let namespace = format!("{}-{}", namespace.cluster_id, namespace.cluster_epoch);
-        (self.0.url.prefix.clone().join(namespace)).join(format!("{epoch:08x}"))
-    }
-
-    fn get_part_path(&self, object: ObjectName, part_index: u64) -> Path {
-        let name = format!("{:016x}.{part_index}", object.id.nonce);
-        (self.get_epoch_path(object.namespace, object.id.epoch)).join(name)
-    }
-
-    fn get_marker_path(&self, marker: u64) -> Path {
-        (self.0.url.prefix.clone()).join(format!("site-{marker:016x}"))
-    }
-
     /// Dropping the result cancels the operation.
     async fn run_operation<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
@@ -183,7 +169,7 @@ impl Bucket {
         location: BlobLocation,
     ) -> Result<VerifiedSegment> {
         let (part_index, range) = locate_segment(segment, location);
-        let path = self.get_part_path(location.object, part_index);
+        let path = self.0.url.format_part_key(location.object, part_index);
         self.run_operation("get", READ_TIMEOUT, async move |bucket| {
             let encoded = bucket.read_bytes(&path, Some(range)).await?;
             bucket.0.health.record_read();
@@ -197,7 +183,7 @@ impl Bucket {
 
     /// Returns each member of the pack `object`, or `None` in place of one that fails verification.
     pub async fn read_pack(&self, object: StoredObject) -> Result<Vec<Option<VerifiedSegment>>> {
-        let path = self.get_part_path(object.name, 0);
+        let path = self.0.url.format_part_key(object.name, 0);
         self.run_operation("get", READ_TIMEOUT, async move |bucket| {
             let content = match bucket.read_bytes(&path, None).await {
                 Err(BucketError::Damaged(_)) => Bytes::new(),
@@ -221,7 +207,10 @@ impl Bucket {
         part_index: u64,
         part: PartBuilder,
     ) -> Result<()> {
-        let (path, size) = (self.get_part_path(object, part_index), part.get_size());
+        let (path, size) = (
+            self.0.url.format_part_key(object, part_index),
+            part.get_size(),
+        );
         self.run_operation("put", WRITE_TIMEOUT, async move |bucket| {
             (bucket
                 .0
@@ -237,7 +226,7 @@ impl Bucket {
     /// Returns the size of each part of `object`, which is 0 for an absent one.
     pub async fn read_part_sizes(&self, object: &StoredObject) -> Result<Vec<u64>> {
         let requests = (0..list_part_sizes(object).len() as u64).map(|part_index| {
-            let path = self.get_part_path(object.name, part_index);
+            let path = self.0.url.format_part_key(object.name, part_index);
             self.run_operation("head", READ_TIMEOUT, async move |bucket| {
                 match bucket.0.client.head(&path).await {
                     Err(object_store::Error::NotFound { .. }) => Ok(0),
@@ -253,48 +242,37 @@ impl Bucket {
 
     /// Omits the keys that this program does not write.
     pub async fn list_epoch(&self, namespace: Namespace, epoch: u32) -> Result<Listing> {
-        let directory = self.get_epoch_path(namespace, epoch);
+        let directory = self.0.url.format_epoch_prefix(namespace, epoch);
         self.run_operation("list", LIST_TIMEOUT, async move |bucket| {
-            let parse_key = |path: &Path| {
-                let (nonce, part_index) = path.filename()?.split_once('.')?;
-                let (nonce, part_index) = (
-                    u64::from_str_radix(nonce, 16).ok()?,
-                    part_index.parse().ok()?,
-                );
-                let id = ObjectId { epoch, nonce };
-                let expected_path = bucket.get_part_path(ObjectName { namespace, id }, part_index);
-                (expected_path == *path).then_some((nonce, part_index))
-            };
             let (mut keys, mut listing) = (bucket.0.client.list(Some(&directory)), Listing::new());
             while let Some(metadata) = keys.try_next().await? {
-                listing.extend(parse_key(&metadata.location).map(|key| (key, metadata.size)));
+                let part =
+                    (bucket.0.url).parse_part_key(namespace, epoch, metadata.location.as_ref());
+                listing.extend(part.map(|part| (part, metadata.size)));
             }
             Ok(listing)
         })
         .await
     }
 
-    /// Deletes these parts, 1,000 with each request. An absent one is no error.
+    /// Deletes these parts, 1,000 with each request. S3 reports an absent one as deleted, so status 404
+    /// means that the request has not reached the bucket.
     pub async fn delete_parts(&self, parts: Vec<(ObjectName, u64)>) -> Result<()> {
         let paths = parts
             .into_iter()
-            .map(|(object, index)| Ok(self.get_part_path(object, index)));
+            .map(|(object, index)| Ok(self.0.url.format_part_key(object, index)));
         let paths = futures::stream::iter(Vec::from_iter(paths)).boxed();
         self.run_operation("delete", LIST_TIMEOUT, async move |bucket| {
-            let mut results = bucket.0.client.delete_stream(paths);
-            while let Some(result) = results.next().await {
-                if !matches!(result, Err(object_store::Error::NotFound { .. })) {
-                    result?;
-                }
-            }
-            Ok(())
+            let results = bucket.0.client.delete_stream(paths);
+            (results.try_for_each(async |_| Ok(())).await)
+                .map_err(|error| BucketError::Unavailable(error.to_string()))
         })
         .await
     }
 
     /// Returns the cluster epoch that was last written to the site's marker.
     pub async fn read_marker(&self, marker: u64) -> Result<u64> {
-        let path = self.get_marker_path(marker);
+        let path = self.0.url.format_marker_key(marker);
         self.run_operation("marker", MARKER_TIMEOUT, async move |bucket| {
             let content = bucket.read_bytes(&path, None).await?;
             (str::from_utf8(&content)
@@ -306,7 +284,7 @@ impl Bucket {
     }
 
     pub async fn write_marker(&self, marker: u64, cluster_epoch: u64) -> Result<()> {
-        let path = self.get_marker_path(marker);
+        let path = self.0.url.format_marker_key(marker);
         self.run_operation("marker", WRITE_TIMEOUT, async move |bucket| {
             (bucket
                 .0

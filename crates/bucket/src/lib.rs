@@ -6,6 +6,7 @@
 mod access;
 mod client;
 mod health;
+mod keys;
 pub mod layout;
 mod metrics;
 

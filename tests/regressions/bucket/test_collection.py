@@ -2,6 +2,8 @@
 
 import re
 
+import pytest
+
 from regressions.support.bucket import PROMPT_COLLECTION, BucketCluster, S3Server
 from regressions.support.cluster import KIB, MIB, create_content
 from regressions.support.commands import get_generation, run_checked
@@ -98,3 +100,20 @@ def test_orphans_beyond_one_page_are_deleted_and_other_keys_stay():
         cluster.edit_config(cluster.origins[0], 'audit_interval = "1h"', 'audit_interval = "200ms"')
         cluster.restart_origins()
         assert wait_until(lambda: set(server.list_objects()) == {recorded_key, *other_keys}, 60, 0.5)
+
+
+@pytest.mark.bug("B360")
+def test_deletion_is_repeated_after_status_404_for_the_whole_request():
+    secret = create_content("secret", MIB)
+    with S3Server() as server, BucketCluster(server, 1) as cluster:
+        cluster.publish_files({"secret": secret})
+        # A collector forgets an object only once its epoch is closed, which takes three rounds.
+        for index in range(3):
+            cluster.publish_files({"other": create_content(index, MIB)})
+            run_checked(cluster, "takedown", "/other")
+            assert wait_until(lambda index=index: not server.find_keys(create_content(index, MIB)), 60)
+        cluster.proxy.faults["DELETE"], delete_count = "no-bucket", cluster.proxy.request_counts["DELETE"]
+        run_checked(cluster, "takedown", "/secret")
+        assert wait_until(lambda: cluster.proxy.request_counts["DELETE"] > delete_count, 60)
+        cluster.proxy.faults.clear()
+        assert wait_until(lambda: not server.find_keys(secret), 60)

@@ -154,6 +154,9 @@ class FaultyRequestHandler(http.server.BaseHTTPRequestHandler):
         if fault == "forbid":
             self.send_reply(403, [], b"<Error><Code>AccessDenied</Code></Error>")
             return
+        if fault == "no-bucket":
+            self.send_reply(404, [], b"<Error><Code>NoSuchBucket</Code></Error>")
+            return
         if fault == "discard":
             self.send_reply(200, [("ETag", '"0"')], b"")
             return
@@ -192,8 +195,8 @@ class FaultyRequestHandler(http.server.BaseHTTPRequestHandler):
 class FaultyProxy(http.server.ThreadingHTTPServer):
     """`faults` maps GET, HEAD, PUT, LIST, DELETE, MARKER or * to a fault.
 
-    The faults are hold (until it is removed), reset, throttle, forbid, discard (a PUT), defer (a DELETE),
-    lose-reply, corrupt and truncate. A request for `/_faults?OPERATION=FAULT` replaces them.
+    The faults are hold (until it is removed), reset, throttle, forbid, no-bucket, discard (a PUT), defer
+    (a DELETE), lose-reply, corrupt and truncate. A request for `/_faults?OPERATION=FAULT` replaces them.
     """
 
     request_queue_size = 1024

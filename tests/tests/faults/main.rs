@@ -76,6 +76,18 @@ fn slow_first_origin_keeps_the_guarantees() -> Result<()> {
 }
 
 #[test]
+fn catalog_larger_than_its_cache_keeps_the_guarantees() -> Result<()> {
+    let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/catalog-cache-faults");
+    let report = Command::new(find_binary("splitkey-faults")?)
+        .args("run --seed 1 --faults 5 --small-catalog-cache --edges 2 --clients 24".split(' '))
+        .arg("--kinds=slow-page-reads,fail-page-reads,corrupt-pages,kill-origin,old-origin-disk")
+        .args(["--output-directory", output_directory])
+        .run_checked()?;
+    assert!(report.contains(" 5  faults\n"), "{report}");
+    Ok(())
+}
+
+#[test]
 fn random_trees_are_served_as_the_file_system_resolves_them() -> Result<()> {
     let report = Command::new(find_binary("splitkey-faults")?)
         .args("trees --seed 1 --steps 100".split(' '))
