@@ -17,6 +17,7 @@ seen once) and T (faults of the tests).
 - [An origin below saturation](light-load.md)
 - [The cost of a handshake and a request at the origin](request-path.md)
 - [The origin's fixed costs](fixed-costs.md)
+- [Wake-ups, and the cost of each](wake-ups.md)
 - [Pipelines that do not drain](pipelines.md)
 - [Tag scheduler](tag-scheduler.md)
 - [The origin's cost per byte on daily traffic](tagging-cost.md)

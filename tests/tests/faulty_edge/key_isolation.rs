@@ -18,15 +18,18 @@ use aegis::aegis128l::Aegis128L;
 use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
 use aws_lc_rs::{hmac, tls_prf};
+use bytes::BytesMut;
 use openssl::{pkey::PKey, ssl::SslRef};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
 use splitkey::config::load_config;
 use splitkey_edge::config::EdgeConfig;
 use splitkey_harness::{
     Client, Cluster, ClusterOptions, Content, Mode, Node, RunCommand, wait_until,
 };
 use splitkey_link::{
-    ClientStream, Credentials, Endpoint, Protocol, Role, ServerStream, digest::MANIFEST_ALPN,
+    ClientStream, Credentials, Endpoint, Protocol, RelayStream, Role, ServerStream,
+    digest::MANIFEST_ALPN,
 };
 use splitkey_origin::config::OriginConfig;
 use tokio::{
@@ -187,6 +190,14 @@ async fn record_connections(
             if protocol == Protocol::Fill {
                 return record_fills(edge_stream, origin_stream, &transcripts).await;
             }
+            if protocol == Protocol::Relay {
+                let streams = [
+                    RelayStream::from_server(edge_stream)?,
+                    RelayStream::from_client(origin_stream)?,
+                ];
+                std::thread::spawn(move || record_link(streams, &transcripts));
+                return Ok(());
+            }
             let (edge_reader, edge_writer) = tokio::io::split(edge_stream);
             let (origin_reader, origin_writer) = tokio::io::split(origin_stream);
             tokio::try_join!(
@@ -195,6 +206,31 @@ async fn record_connections(
             )?;
             Ok(())
         });
+    }
+}
+
+/// Opens each side's records, in TLS or sealed, and encrypts them for the other side.
+fn record_link(mut streams: [RelayStream; 2], transcripts: &Transcripts) -> io::Result<()> {
+    let first_index = {
+        let mut transcripts = transcripts.lock();
+        transcripts.extend([Vec::new(), Vec::new()]);
+        transcripts.len() - 2
+    };
+    let mut scratch = vec![0; 64 << 10];
+    loop {
+        for side in 0..2 {
+            let mut input = BytesMut::new();
+            streams[side].receive(&mut scratch, &mut input)?;
+            transcripts.lock()[first_index + side].extend_from_slice(&input);
+            streams[1 - side].enqueue(&input)?;
+            streams[1 - side].flush()?;
+        }
+        let mut entries = streams.each_ref().map(|stream| {
+            let mut flags = PollFlags::IN;
+            flags.set(PollFlags::OUT, stream.unsent_length() > 0);
+            PollFd::new(stream, flags)
+        });
+        rustix::io::retry_on_intr(|| poll(&mut entries, None))?;
     }
 }
 

@@ -42,7 +42,7 @@ pub enum Request {
     HasSeenOtherCluster,
     /// Returns the identity on the origin's disk. Release 0.4.0 closes the connection at this request.
     GetClusterIdentity,
-    /// After the reply, the connection carries only `GetPosition`. Release 0.4.0 closes it at this request.
+    /// After the reply, the connection carries only the barrier's frames. Release 0.4.0 closes it at this request.
     ServeBarrier,
     /// Tells the leader which peers answer the sender late. Since catalog format 7.
     ReportSlowPeers(PeerDelays),

@@ -278,5 +278,7 @@ async fn connect(
     let stream = credentials
         .connect(origin, Role::Origin, Protocol::Relay)
         .await?;
-    Ok((RelayStream::from_client(stream)?, public_key))
+    let mut stream = RelayStream::from_client(stream)?;
+    stream.request_sealed_records()?;
+    Ok((stream, public_key))
 }

@@ -4,6 +4,7 @@
 
 mod delay;
 mod driver;
+mod frames;
 mod ownership;
 mod pacing;
 mod peer;

@@ -2,86 +2,90 @@
 //! takes one read and one write, and waits for no other work of this origin.
 
 use std::{
+    io::{self, Read, Write},
+    net::TcpStream,
     os::fd::AsFd,
     sync::{Arc, mpsc},
 };
 
-use bytes::BytesMut;
-use splitkey_link::{RelayStream, ServerStream};
-use tokio::sync::oneshot;
-
-use crate::consensus::{
-    barrier::Barrier,
-    errors::Reply,
-    messages::Request,
-    position::Position,
-    transport::{Connection, MessageCodec, ShutdownOnDrop, frame_message},
-    types::LogId,
+use splitkey_link::{MessageCipher, RelayStream, ServerStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::oneshot,
 };
+
+use super::{
+    Barrier,
+    frames::{EXPORTER_LABEL, ProbeFrame, answer_probe},
+};
+use crate::consensus::transport::{Connection, ShutdownOnDrop};
 
 /// Returns when `connection` fails. Dropping the future closes it. If the process can create no thread,
 /// the calling task sends the same replies.
 pub async fn serve_probes(
-    mut connection: Connection<ServerStream>,
+    connection: Connection<ServerStream>,
     barrier: Arc<Barrier>,
 ) -> anyhow::Result<()> {
+    let mut stream = RelayStream::from_server(connection.into_inner())?;
+    let mut cipher = stream.export_cipher(EXPORTER_LABEL)?;
+    let socket = stream.get_socket()?.try_clone()?;
+    drop(stream);
     if let Ok(responder) = Responder::spawn(barrier.clone()) {
-        return responder.serve_connection(connection.into_inner()).await;
+        return responder.serve_connection(socket, cipher).await;
     }
-    loop {
-        let reply = create_reply(connection.receive_message().await?, &barrier)?;
-        connection.send_message(&reply).await?;
-    }
-}
-
-fn create_reply(
-    request: Request,
-    barrier: &Barrier,
-) -> anyhow::Result<Reply<(Position, Option<LogId>)>> {
-    anyhow::ensure!(
-        matches!(request, Request::GetPosition),
-        "a barrier's connection carries only GetPosition"
+    let (mut socket, mut probe) = (
+        tokio::net::TcpStream::from_std(socket)?,
+        ProbeFrame::default(),
     );
-    let position = barrier.answer_probe();
-    Ok(Ok((position, position.acknowledged)))
+    loop {
+        socket.read_exact(&mut probe).await?;
+        let reply = answer_probe(&mut cipher, probe, || barrier.answer_probe())?;
+        socket.write_all(&reply).await?;
+    }
 }
 
 /// A thread that waits for its connection.
 struct Responder {
-    connection: mpsc::SyncSender<RelayStream>,
-    result: oneshot::Receiver<anyhow::Result<()>>,
+    connection: mpsc::SyncSender<(TcpStream, MessageCipher)>,
+    result: oneshot::Receiver<io::Result<()>>,
 }
 
 impl Responder {
-    fn spawn(barrier: Arc<Barrier>) -> std::io::Result<Self> {
+    fn spawn(barrier: Arc<Barrier>) -> io::Result<Self> {
         let ((connection, connections), (result_sender, result)) =
             (mpsc::sync_channel(1), oneshot::channel());
         std::thread::Builder::new()
             .name("barrier".into())
             .spawn(move || {
-                if let Ok(stream) = connections.recv() {
-                    let _ = result_sender.send(answer_probes(stream, &barrier));
+                if let Ok((socket, cipher)) = connections.recv() {
+                    let _ = result_sender.send(answer_probes(socket, cipher, &barrier));
                 }
             })?;
         Ok(Self { connection, result })
     }
 
-    async fn serve_connection(self, stream: ServerStream) -> anyhow::Result<()> {
-        let stream = RelayStream::from_server(stream)?;
-        rustix::io::ioctl_fionbio(&stream, false)?;
-        let _socket = ShutdownOnDrop(stream.as_fd().try_clone_to_owned()?);
-        self.connection.send(stream)?;
-        self.result.await?
+    async fn serve_connection(
+        self,
+        socket: TcpStream,
+        cipher: MessageCipher,
+    ) -> anyhow::Result<()> {
+        socket.set_nonblocking(false)?;
+        let _socket = ShutdownOnDrop(socket.as_fd().try_clone_to_owned()?);
+        self.connection.send((socket, cipher))?;
+        Ok(self.result.await??)
     }
 }
 
-fn answer_probes(mut stream: RelayStream, barrier: &Barrier) -> anyhow::Result<()> {
-    let (mut codec, mut input, mut scratch) = (MessageCodec::default(), BytesMut::new(), [0; 1024]);
+fn answer_probes(
+    socket: TcpStream,
+    mut cipher: MessageCipher,
+    barrier: &Barrier,
+) -> io::Result<()> {
+    let mut probe = ProbeFrame::default();
     loop {
-        stream.receive(&mut scratch, &mut input)?;
-        while let Some(request) = codec.take_message(&mut input)? {
-            stream.enqueue(&frame_message(&create_reply(request, barrier)?)?)?;
-        }
-        stream.flush()?;
+        (&socket).read_exact(&mut probe)?;
+        (&socket).write_all(&answer_probe(&mut cipher, probe, || {
+            barrier.answer_probe()
+        })?)?;
     }
 }

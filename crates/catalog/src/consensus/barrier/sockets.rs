@@ -3,7 +3,8 @@
 
 use std::{
     collections::VecDeque,
-    io, mem,
+    io::{self, ErrorKind, Read, Write},
+    mem,
     os::fd::{AsFd, AsRawFd, OwnedFd},
     sync::Arc,
     time::Duration,
@@ -11,15 +12,16 @@ use std::{
 
 use anyhow::{Context, ensure};
 use backon::{ExponentialBuilder, Retryable};
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
-use splitkey_link::{Endpoint, RelayStream};
+use splitkey_link::{Endpoint, MessageCipher, RelayStream};
 use tokio::{
     sync::{mpsc, oneshot},
     time::sleep,
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use super::frames::{EXPORTER_LABEL, REPLY_LENGTH, open_reply, seal_probe};
 use crate::consensus::{
     errors::Reply,
     messages::Request,
@@ -35,10 +37,10 @@ pub struct Connection {
     endpoint: Endpoint,
     stream: RelayStream,
     input: BytesMut,
-    codec: MessageCodec,
     unanswered_sequences: VecDeque<u64>,
-    /// Whether replies have [`Position::acknowledged`].
-    has_responder: bool,
+    /// `None` for release 0.4.0, which takes `GetPosition` in the TLS session.
+    cipher: Option<MessageCipher>,
+    codec: MessageCodec,
     /// Dropping it makes the peer's task connect again.
     _close_signal: oneshot::Sender<()>,
 }
@@ -59,27 +61,44 @@ impl Connection {
 
     fn send_probe(&mut self, sequence: u64) -> anyhow::Result<()> {
         self.unanswered_sequences.push_back(sequence);
+        if let Some(cipher) = &mut self.cipher {
+            return Ok(self.stream.get_socket()?.write_all(&seal_probe(cipher))?);
+        }
         self.stream
             .enqueue(&frame_message(&Request::GetPosition)?)?;
         ensure!(self.stream.flush()?, "the socket's send buffer is full");
         Ok(())
     }
 
-    fn take_reply(&mut self) -> anyhow::Result<Option<Reply<Position>>> {
-        let reply: Option<Reply<(Position, _)>> = match self.has_responder {
-            true => self.codec.take_message(&mut self.input)?,
-            // Release 0.4.0 counts what it has acknowledged as committed.
-            false => (self
-                .codec
-                .take_message::<Reply<Position>>(&mut self.input)?)
-            .map(|reply| reply.map(|position| (position, position.committed))),
+    /// Reads once, and returns whether the socket may hold more.
+    fn receive_input(&mut self) -> io::Result<bool> {
+        let mut scratch = [0; 4 * REPLY_LENGTH];
+        if self.cipher.is_none() {
+            return self.stream.receive(&mut scratch, &mut self.input);
+        }
+        let length = match self.stream.get_socket()?.read(&mut scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            result => result?,
         };
-        Ok(reply.map(|reply| {
-            reply.map(|(position, acknowledged)| Position {
-                acknowledged,
+        self.input.extend_from_slice(&scratch[..length]);
+        Ok(length == scratch.len())
+    }
+
+    fn take_reply(&mut self) -> anyhow::Result<Option<Position>> {
+        let Some(cipher) = &mut self.cipher else {
+            let reply: Option<Reply<Position>> = self.codec.take_message(&mut self.input)?;
+            // Release 0.4.0 counts what it has acknowledged as committed.
+            return Ok(reply.transpose()?.map(|position| Position {
+                acknowledged: position.committed,
                 ..position
-            })
-        }))
+            }));
+        };
+        let Some(&reply) = self.input.first_chunk() else {
+            return Ok(None);
+        };
+        self.input.advance(REPLY_LENGTH);
+        Ok(Some(open_reply(cipher, reply)?))
     }
 
     fn read_replies(
@@ -89,11 +108,10 @@ impl Connection {
     ) -> anyhow::Result<()> {
         let mut is_readable = event.token() == self.get_token();
         while is_readable {
-            is_readable =
-                self.stream.receive(&mut [0; 1024], &mut self.input)? || event.is_read_closed();
-            while let Some(reply) = self.take_reply()? {
+            is_readable = self.receive_input()? || event.is_read_closed();
+            while let Some(position) = self.take_reply()? {
                 let sequence = self.unanswered_sequences.pop_front();
-                handle_reply(sequence.context("a reply has no probe")?, reply?);
+                handle_reply(sequence.context("a reply has no probe")?, position);
             }
         }
         Ok(())
@@ -120,12 +138,11 @@ async fn maintain_connection(
             // Release 0.4.0 has closed it. That answers probes on any connection.
             connection = transport.connect(&endpoint).await?;
         }
-        anyhow::Ok((
-            RelayStream::from_client(connection.into_inner())?,
-            has_responder,
-        ))
+        let stream = RelayStream::from_client(connection.into_inner())?;
+        let cipher = has_responder.then(|| stream.export_cipher(EXPORTER_LABEL));
+        anyhow::Ok((stream, cipher.transpose()?))
     };
-    while let Ok((stream, has_responder)) = connect.retry(backoff).await {
+    while let Ok((stream, cipher)) = connect.retry(backoff).await {
         let (close_signal, closed) = oneshot::channel();
         let _ = connections.send(Connection {
             stream,
@@ -133,7 +150,7 @@ async fn maintain_connection(
             input: BytesMut::new(),
             codec: MessageCodec::default(),
             unanswered_sequences: VecDeque::new(),
-            has_responder,
+            cipher,
             _close_signal: close_signal,
         });
         let _ = tokio::join!(closed, sleep(RECONNECT_INTERVAL));
