@@ -6,10 +6,12 @@ Each connection is limited to 2 MB/s. Runs start at random times, so the kill me
 Expected: every run succeeds, and no program reports an error for a package of which it had bytes 1 s before the kill.
 pacman repeats a request only at its next mirror, so its mirror list has the site twice. The runs of a pacman with one
 entry are counted too, and may fail only for younger responses.
---no-reserve turns the outage reserve off, as on a saturated origin.
+--no-reserve turns the outage reserve off, as on a saturated origin. For H242, --one-way-partition drops the origin's
+replies instead, and --packet-loss 15% of its packets.
 """
 
 import collections
+import contextlib
 import random
 import shutil
 import time
@@ -20,6 +22,7 @@ from regressions.support.case import ARGUMENTS, IS_CONTROL, get_option, log_line
 from regressions.support.cluster import Cluster, create_content, find_serving_origin
 from regressions.support.package_managers import PackageRun, publish_repositories
 from regressions.support.shared_link import limit_connection_rate
+from regressions.support.slow_origins import drop_replies, lose_packets
 from regressions.support.waiting import wait_until
 
 RUN_COUNT, RUNS_PER_ROUND = get_option("--runs", 200), 10
@@ -27,6 +30,20 @@ SIZES = [30_000, 2_500_000, 400_000, 14_000_000, 8_000, 90_000, 5_000_000, 1_200
 START_PERIOD_SECONDS = 5
 # Each with its program and its number of mirrors.
 CLIENTS = {"apt": ("apt", 1), "dnf": ("dnf", 1), "pacman": ("pacman", 2), "pacman, one mirror": ("pacman", 1)}
+
+
+@contextlib.contextmanager
+def kill_origin(cluster, origin):
+    cluster.kill_node(origin)
+    yield
+    cluster.start_node(origin)
+
+
+def inject_fault(cluster, origin):
+    if IS_CONTROL:
+        return contextlib.nullcontext()
+    faults = {"--one-way-partition": drop_replies, "--packet-loss": lose_packets}
+    return next((faults[name] for name in ARGUMENTS if name in faults), kill_origin)(cluster, origin)
 
 
 def run_round(cluster, generator, counts):
@@ -44,11 +61,12 @@ def run_round(cluster, generator, counts):
             kill_time = time.monotonic() + 1
     time.sleep(max(0, kill_time - time.monotonic()))
     runs_at_kill = [run for _, run in runs if run.process.poll() is None]
-    if not IS_CONTROL:
-        cluster.kill_node(origin)
+    with inject_fault(cluster, origin):
+        for _, run in runs:
+            run.process.wait(300)
     violations = []
     for client, run in runs:
-        has_failed = run.process.wait(300) != 0 or len(run.get_package_sizes()) != len(SIZES)
+        has_failed = run.process.returncode != 0 or len(run.get_package_sizes()) != len(SIZES)
         failed_attempts = run.list_failed_attempts()
         old_cuts = failed_attempts & old_packages.get(run, set())
         counts[client].update(
@@ -57,18 +75,18 @@ def run_round(cluster, generator, counts):
         if old_cuts or (has_failed and client != "pacman, one mirror"):
             violations.append(f"{client}: cut {old_cuts}\n{run.read_output()[-1500:]}")
         shutil.rmtree(run.directory)
-    if not IS_CONTROL:
-        cluster.start_node(origin)
-        cluster.wait_until_ready(origin)
-        require_condition(wait_until(lambda: cluster.run_command("status").returncode == 0, 60), "status fails")
-        # The origin becomes a voter again, and edges link to it.
-        time.sleep(3)
+    cluster.wait_until_ready(origin)
+    require_condition(wait_until(lambda: cluster.run_command("status").returncode == 0, 60), "status fails")
+    # The origin becomes a voter again, and edges link to it.
+    time.sleep(3)
     return violations
 
 
 @pytest.mark.manual
 @pytest.mark.bug("H340", "--default-reserve")
 @pytest.mark.bug("H340", "--no-reserve")
+@pytest.mark.bug("H242", "--one-way-partition", "--no-reserve", "--runs", "50")
+@pytest.mark.bug("H242", "--packet-loss", "--no-reserve", "--runs", "50")
 def test_package_managers_outlive_their_origin():
     settings = ["concentrate_load=true", "workers=4", *["tagging.outage_reserve=0s"] * ("--no-reserve" in ARGUMENTS)]
     counts, violations, generator = collections.defaultdict(collections.Counter), [], random.Random(1)

@@ -447,9 +447,21 @@ fn edge_holds_the_encryption_key_and_no_other_secret_in_any_mode() -> Result<()>
 
 #[test]
 fn takeover_puts_the_server_mac_key_only_in_the_memory_of_origins() -> Result<()> {
+    check_keys_after_takeover("1 MiB")
+}
+
+/// The connection is kept alive, so its descriptor is open.
+#[test]
+fn open_descriptor_puts_the_server_mac_key_only_in_the_memory_of_origins() -> Result<()> {
+    check_keys_after_takeover("1 GiB")
+}
+
+fn check_keys_after_takeover(min_takeover_size: &str) -> Result<()> {
     const IMAGE_SIZE: u64 = 3 * SIZE;
     let options = ClusterOptions::new(3, 1)
-        .with_origin_setting("tagging.min_takeover_size=\"1 MiB\"")
+        .with_origin_setting(&format!(
+            "tagging.min_takeover_size=\"{min_takeover_size}\""
+        ))
         .with_origin_setting("tagging.max_lookahead=\"4 MiB\"")
         .with_origin_setting("tagging.outage_reserve=0s");
     let cluster = Cluster::start_with(options)?;

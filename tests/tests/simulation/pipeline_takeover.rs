@@ -174,6 +174,20 @@ fn open_descriptor_replaces_a_final_one_that_its_home_could_not_share() -> Resul
 }
 
 #[test]
+fn download_that_leaves_a_draining_origin_releases_its_open_descriptor_too() -> Result<()> {
+    run_seeds_with(create_config(), 2, |site, seed| {
+        let mut world = start_pipelines(site, seed, &[LARGE_FILE])?;
+        world.origins[0].engine.start_drain();
+        world.run_until("the origin has drained", 3 * SECOND, |world| {
+            world.origins[0].engine.get_connection_count() == 0
+        })?;
+        wait_for_closes(&mut world)?;
+        ensure!(world.clients.iter().all(Client::is_complete));
+        wait_for_releases(&mut world)
+    })
+}
+
+#[test]
 fn responses_that_are_tagged_at_once_get_no_descriptor() -> Result<()> {
     run_seeds_with(create_config(), 2, |site, seed| {
         let mut world = World::start(site, seed, &[1000; 2])?;

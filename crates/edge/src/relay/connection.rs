@@ -11,14 +11,14 @@ use rustls::server::{Accepted, Acceptor};
 use slab::Slab;
 use splitkey_link::{
     digest::BLOB_ALPN,
-    frame::{Attach, ConnectionId, EdgeFrame, INPUT_WINDOW, PIPELINE_WINDOW},
+    frame::{Attach, ConnectionId, DescriptorId, EdgeFrame, INPUT_WINDOW, PIPELINE_WINDOW},
 };
 use splitkey_record::ContentType;
 
 use super::{
     ClientSocket, ContentSource, RelayConfig,
     client_rate::ClientRate,
-    download::{Download, PendingAttach},
+    download::{Download, PendingAttach, UnreleasedDescriptors},
     link::Link,
     queue::SendQueue,
 };
@@ -58,10 +58,7 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     /// is the one that ran the handshake, which alone can decrypt the client's input.
     credit_offset: Option<u64>,
     pub download: Option<Box<Download>>,
-    /// Names the last descriptor at the connection's end. Its origin may fail before it tells the others.
-    pub final_attach: Option<Box<Attach>>,
-    /// That descriptor is open, so its home releases it unless the connection loses the home.
-    pub has_open_descriptor: bool,
+    pub unreleased: Option<Box<UnreleasedDescriptors>>,
     /// The origin has sent `DelayShutdown`, and no alert.
     pub needs_shutdown_delay: bool,
     pub queue: SendQueue<Source>,
@@ -140,8 +137,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             route: None,
             credit_offset: None,
             download: None,
-            final_attach: None,
-            has_open_descriptor: false,
+            unreleased: None,
             needs_shutdown_delay: false,
             queue: SendQueue::new(),
             rate: ClientRate::new(now),
@@ -282,11 +278,27 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         self.route.is_some() && self.credit_offset.is_none()
     }
 
-    /// Spares the other origins the release of an open descriptor that the home is about to end.
+    /// Call it when the route ends in good order.
     pub fn leave_release_to_home(&mut self) {
-        if self.has_open_descriptor && self.is_at_home() {
-            self.final_attach = None;
+        if let (true, Some(unreleased)) = (self.is_at_home(), &mut self.unreleased) {
+            unreleased.leave_to_home();
         }
+    }
+
+    /// Starts the download of a `Descriptor` frame, in place of an incomplete open one.
+    pub fn start_download(
+        &mut self,
+        id: DescriptorId,
+        record_count: u64,
+        is_final: bool,
+        links: &mut Slab<Link>,
+        now: Instant,
+    ) {
+        let (length, replaced) = (self.queue.pushed_length, self.download.as_deref());
+        let download = Download::new(id, record_count, is_final, length, replaced, now);
+        self.end_download(EdgeFrame::Detach, links);
+        (self.unreleased.get_or_insert_default()).add_descriptor(&download, self.credited_length);
+        self.download = Some(Box::new(download));
     }
 
     /// Whether a move would cost the client no more than this origin's own end of the connection.

@@ -28,6 +28,39 @@ pub(super) struct PendingAttach {
     pub deadline: Instant,
 }
 
+/// The descriptors that a connection's end must release, because their origin may fail before it tells
+/// the others. Each has the connection's output before its first record.
+#[derive(Default)]
+pub(super) struct UnreleasedDescriptors {
+    entries: Vec<(Attach, u64)>,
+    has_final: bool,
+}
+
+impl UnreleasedDescriptors {
+    /// Also forgets the descriptors before `credited_length`, which their home has ended.
+    pub fn add_descriptor(&mut self, download: &Download, credited_length: u64) {
+        let later_entries = self.entries.iter().skip(1);
+        let ended_count = later_entries
+            .take_while(|(_, start)| *start <= credited_length)
+            .count();
+        self.entries.drain(..ended_count);
+        self.entries
+            .push((download.create_final_attach(), download.route_cursor.length));
+        self.has_final = download.is_final;
+    }
+
+    /// Spares the other origins the release of open descriptors that their home is about to end.
+    pub fn leave_to_home(&mut self) {
+        if !self.has_final {
+            self.entries.clear();
+        }
+    }
+
+    pub fn into_attaches(self) -> impl Iterator<Item = Attach> {
+        self.entries.into_iter().map(|(attach, _)| attach)
+    }
+}
+
 pub(super) struct Download {
     pub id: DescriptorId,
     record_count: u64,
@@ -114,14 +147,14 @@ impl Download {
     }
 
     /// Returns an `Attach` that asks only for the last record.
-    pub fn create_final_attach(&self) -> Box<Attach> {
-        Box::new(Attach {
+    fn create_final_attach(&self) -> Attach {
+        Attach {
             id: self.id,
             record_index: self.record_count.saturating_sub(1),
             queued_length: 0,
             bytes_per_second: 0,
             is_optional: false,
-        })
+        }
     }
 
     pub fn reset_retry_state(&mut self) {

@@ -28,7 +28,6 @@ use super::{
     ClientSocket, ContentSource, RelayConfig,
     assignment::OriginReport,
     connection::{Connection, InputEvent, Phase, Route},
-    download::Download,
     limits::WriteBacklog,
     link::{Link, LinkHealth, Liveness},
     outliers::OutlierDetector,
@@ -343,12 +342,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             } if (connection.download.as_ref())
                 .is_none_or(|download| is_final && !download.is_final) =>
             {
-                let (length, replaced) = (queue.pushed_length, connection.download.as_deref());
-                let download = Download::new(id, record_count, is_final, length, replaced, now);
-                connection.end_download(EdgeFrame::Detach, &mut self.links);
-                connection.final_attach = Some(download.create_final_attach());
-                connection.has_open_descriptor = !is_final;
-                connection.download = Some(Box::new(download));
+                connection.start_download(id, record_count, is_final, &mut self.links, now);
             }
             OriginFrame::Descriptor { .. }
             | OriginFrame::Attached
@@ -466,8 +460,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         connection.leave_release_to_home();
         connection.leave_route(EdgeFrame::Close, &mut self.links);
         connection.end_download(EdgeFrame::Close, &mut self.links);
-        if let Some(attach) = connection.final_attach.take() {
-            self.ended_downloads.push((*attach, self.sweep_time));
+        if let Some(unreleased) = connection.unreleased.take() {
+            (self.ended_downloads).extend(
+                unreleased
+                    .into_attaches()
+                    .map(|attach| (attach, self.sweep_time)),
+            );
             // The process may exit before the next sweep.
             if self.is_draining {
                 self.release_descriptors(self.sweep_time);

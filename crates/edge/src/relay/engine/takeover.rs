@@ -104,7 +104,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 self.update_download(index, now);
             }
             // Complete responses may be queued before this one.
-            OriginFrame::Close(_) if connection.has_open_descriptor => {
+            OriginFrame::Close(_)
+                if (connection.download.as_ref()).is_some_and(|download| !download.is_final) =>
+            {
                 connection.fail_attach();
                 self.finish_connection(index, now);
             }
@@ -220,7 +222,6 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             .is_none_or(|route| self.links[route.link_index].liveness >= Liveness::Silent)
             && download.fall_back()
         {
-            connection.final_attach = Some(download.create_final_attach());
             return self.advance_move(index, now);
         }
         download.has_failed_round = true;
