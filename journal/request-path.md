@@ -41,6 +41,38 @@ Ratios of CPU time per request to the unchanged build, at 1,000 and 4,000 reques
 That takes 20 ms, or 100 the first time. All processes of one binary share the pages, but each one's resident size shows all of them, about 40 MB. It worked on ext4 and tmpfs under Linux 7.3, and `FilePmdMapped` in `/proc/PID/smaps_rollup` shows whether it did.
 Where the call fails, a node runs as before. The guests have no hardware counters, so TLB misses are the presumed cause. nginx gets no such treatment.
 
+## Footprint
+
+`valgrind --tool=callgrind --dump-instr=yes` on one origin without LTO, for a session of two requests: 69,000 distinct instructions in 1,410 functions, 6,425 cache lines (411 kB) and 604 pages.
+AWS-LC reads another 200 kB of tables for each handshake. Zen 3 has 512 kB of L2 cache, which the kernel's network code needs too. Apart from curves and hashes a session runs about 250,000
+instructions, which would take 30 µs at two a cycle. So most of the time is stalls, even at heavy load. (rustix's use of the vDSO crashes under valgrind; we patched it out of a copy of the binary.)
+
+| Option | Relay threads at light load, three simultaneous pairs on Zen 5 | Kept |
+|---|---|---|
+| The session's 1,337 functions next to each other, by `--symbol-ordering-file` | 1.03, 0.97, 0.98 | no: within the noise, and the list would need maintenance |
+| `panic = "abort"` | | no: a miss in the catalog's page cache unwinds |
+| Fat LTO | Not measured | no: the build had not ended after 11 minutes on 32 cores |
+| Profile-guided optimization, again | Not measured: our script merged no profile | no: symbol names depend on `Cargo.lock` and the version, so a committed profile would silently stop matching |
+
+## Allocations
+
+The wrong guess above was that the allocator did not matter. mimalloc's fast path had 3.5% of the relay threads' samples at light load and 4.4% at heavy load, 84% of them after the load of the next free block.
+It reuses a freed block only after the rest of its page's free list, so temporary allocations cycle through cold memory. `splitkey-allocator` puts a LIFO list for each size class in front of it, on relay threads only.
+
+Three rounds of `small-files` on an idle Zen 3, in the release profile, with the cache off and on in one binary. µs per request:
+
+| | Origins, off | On | Edges, off | On |
+|---|---|---|---|---|
+| 1,000 requests/s | 339, 397, 381 | 348, 397, 348 | 307, 351, 331 | 300, 328, 299 |
+| 5,000 | 197, 243, 185 | 178, 207, 189 | 174, 187, 171 | 164, 183, 170 |
+
+That is about 4% on average, and single runs differ by more. The allocator's functions have left the profile. The C libraries' allocations still go to mimalloc directly.
+
+## The p99 of heavy load
+
+It was over 300 ms, and no setting of the origins changed it. The load generator was saturated: it used 4.7 cores on average, bursts are 2.4 times the mean, and it had 8 threads.
+With 16, the p99 of the same build on the same idle machine fell from 324 to 38 ms (one run each). That is now the default. nginx's stays at 319 ms, because the bursts need 7 cores and it has four workers.
+
 ## Not built
 
 | Candidate | Bound | Why not |
@@ -48,9 +80,7 @@ Where the call fails, a node runs as before. The guests have no hardware counter
 | ECDSA nonces computed in batches, with one inversion | 25 µs | A signature's nonce now depends on the key and the message. A stored nonce would be used twice by two copies of one memory snapshot, which discloses the site's key |
 | One ephemeral key for several connections | 14 µs | It weakens forward secrecy |
 | Session resumption | 88 µs, for clients that resume | A retry must have fresh keys, and a package manager starts a new process for each run |
-| A pool of ephemeral keys, generated while the code is hot | 3 µs | Key generation takes 16 µs after the caches are flushed, against 14 |
 | `graviola` for the signature | none | 20 µs hot and 29 cold, against AWS-LC's 19 and 25 |
-| X25519 and the PRF without AWS-LC's object layer | 12 µs | More `unsafe` code around keys, for 2% |
 | A handshake of our own instead of rustls | 45 µs | It would be the largest remaining gain, 6 to 14% of a session. It would also put unreviewed protocol code in front of the site's key, and would not reach the target at light load |
 
-These bounds are estimates from the profile and the loops above.
+These bounds are estimates from the profile and the loops above. [handshake-kernels.md](handshake-kernels.md) has what was built later.

@@ -6,9 +6,10 @@ use std::io::{self, Write};
 
 use clap::Parser;
 use splitkey::{Cli, exit_code};
+use splitkey_allocator::CachingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CachingAllocator = CachingAllocator;
 
 fn main() {
     let code = match Cli::parse().run() {

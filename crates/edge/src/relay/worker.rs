@@ -120,7 +120,9 @@ impl WorkerHandle {
         };
         thread::Builder::new()
             .name(format!("relay-{worker_index}"))
-            .spawn(move || create_worker().run(poller))?;
+            .spawn(move || {
+                splitkey_allocator::run_with_thread_cache(|| create_worker().run(poller))
+            })?;
         Ok(handle)
     }
 

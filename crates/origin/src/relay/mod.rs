@@ -125,7 +125,7 @@ pub(crate) fn start(
         let worker = Worker::new(index, pool, arrivals, poller, catalog, input_interval);
         std::thread::Builder::new()
             .name("origin-relay".into())
-            .spawn(move || worker.run(load_config))?;
+            .spawn(move || splitkey_allocator::run_with_thread_cache(|| worker.run(load_config)))?;
     }
     Ok(Relay(Arc::new(Shards {
         mailboxes,
