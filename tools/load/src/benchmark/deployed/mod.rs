@@ -88,8 +88,8 @@ pub struct DeployedBenchmarkOptions {
     /// clients offer sha1, 10% sha256 and 50% both]
     #[arg(long)]
     macs: Option<MacOffer>,
-    /// Client threads
-    #[arg(long, default_value = "8")]
+    /// Client threads. The bursts of heavy load need about 12 cores, and with fewer the latency is the client's own
+    #[arg(long, default_value = "16")]
     threads: NonZeroU64,
     /// Multiplies the number of packages and the size of images
     #[arg(long, default_value_t = 1.0)]
