@@ -16,6 +16,7 @@ seen once) and T (faults of the tests).
 - [Small requests and mixed traffic at the origin](small-requests.md)
 - [An origin below saturation](light-load.md)
 - [The cost of a handshake and a request at the origin](request-path.md)
+- [Cheaper primitives for the handshake](handshake-kernels.md)
 - [The origin's fixed costs](fixed-costs.md)
 - [Wake-ups, and the cost of each](wake-ups.md)
 - [Pipelines that do not drain](pipelines.md)

@@ -97,7 +97,10 @@ impl SiteCertificates {
     /// Fails if clients would reject the dates of a certificate, so that it replaces no working one.
     pub fn check_validity(config: &TlsConfig) -> anyhow::Result<()> {
         for files in &config.certificates {
-            let (chain, path) = (Certificate::load(files)?.chain, &files.certificate_chain);
+            let (chain, path) = (
+                Certificate::load(files, config)?.chain,
+                &files.certificate_chain,
+            );
             check_dates(&chain[0], &format!("certificate_chain {path:?}"))?;
             if let Some(issuer) = find_issuer(&chain) {
                 check_dates(issuer, &format!("the issuer in certificate_chain {path:?}"))?;
@@ -146,7 +149,7 @@ impl SiteCertificates {
     }
 
     /// Returns `None` unless `input` is a ClientHello that rustls answers.
-    pub(super) fn start_rustls_handshake(&self, input: &[u8]) -> Option<RustlsHandshake> {
+    pub(super) fn start_rustls_handshake(&self, input: &[u8]) -> Option<Box<RustlsHandshake>> {
         let (offer, acceptor) = (ClientOffer::from_record(input)?, self.0.load());
         let host = acceptor.hosts.select_host(&offer);
         let config = host.rustls_config.as_ref().filter(|_| {
@@ -165,11 +168,12 @@ impl SiteCertificates {
 struct Certificate {
     chain: Vec<X509>,
     private_key: PKey<Private>,
+    uses_vectorized_ecdsa: bool,
     summary: CertificateSummary,
 }
 
 impl Certificate {
-    fn load(files: &CertificateFiles) -> anyhow::Result<Self> {
+    fn load(files: &CertificateFiles, config: &TlsConfig) -> anyhow::Result<Self> {
         let (chain_path, key_path) = (&files.certificate_chain, &files.private_key);
         let pem = read_pem(chain_path).context("certificate_chain")?;
         let chain = X509::stack_from_pem(pem.as_bytes())
@@ -210,6 +214,7 @@ impl Certificate {
         Ok(Self {
             chain,
             private_key,
+            uses_vectorized_ecdsa: config.vectorized_ecdsa,
             summary,
         })
     }
@@ -252,7 +257,7 @@ fn find_issuer(chain: &[X509]) -> Option<&X509> {
 struct Host {
     context: SslContext,
     /// For the ECDSA certificate, if rustls supports its curve.
-    rustls_config: Option<rustls::ServerConfig>,
+    rustls_config: Option<Arc<rustls::ServerConfig>>,
     keys: Vec<HostKey>,
     is_expired: bool,
 }
@@ -304,10 +309,14 @@ impl Host {
                     .chain
                     .iter()
                     .map(|link| link.to_der().map(Into::into));
-                let private_key = certificate.private_key.private_key_to_pkcs8()?.into();
                 let chain = chain.collect::<Result<_, _>>()?;
-                rustls_config =
-                    rustls_handshake::build_config(chain, private_key, preferred_mac).ok();
+                rustls_config = rustls_handshake::build_config(
+                    chain,
+                    &certificate.private_key,
+                    certificate.uses_vectorized_ecdsa,
+                    preferred_mac,
+                )
+                .ok();
             }
             let curve = certificate
                 .private_key
@@ -361,9 +370,12 @@ struct Acceptor {
 
 impl Acceptor {
     fn load(config: &TlsConfig) -> anyhow::Result<Self> {
-        let certificates = (config.certificates.iter().map(Certificate::load))
-            .collect::<anyhow::Result<Vec<_>>>()
-            .context("invalid tls.certificates")?;
+        let certificates = (config
+            .certificates
+            .iter()
+            .map(|files| Certificate::load(files, config)))
+        .collect::<anyhow::Result<Vec<_>>>()
+        .context("invalid tls.certificates")?;
         let preferred_mac = if config.prefer_sha1 {
             MacAlgorithm::Sha1
         } else {

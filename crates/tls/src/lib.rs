@@ -13,6 +13,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use splitkey_crypto::get_agreement_batch_size;
+
 pub use self::certificates::{CertificateSummary, KeyType, SiteCertificates};
 pub use self::reader::{ReadError, RecordReader};
 pub use self::session::{Established, Handshake, HandshakeProgress, OrdinarySession};
@@ -30,6 +32,11 @@ pub struct TlsConfig {
     /// SHA-1 in 2030 and audits flag it, although no forgery of HMAC-SHA1 is known. Turn it on if
     /// tagging limits the origins and no policy forbids it (journal/tagging-cost.md).
     pub prefer_sha1: bool,
+    /// Signs with a P-256 key by this project's kernels instead of AWS-LC, on CPUs with AVX-512 IFMA.
+    /// That halves the time of a signature, which saves 6 µs per handshake on Zen 5. It is off because a
+    /// flaw in a signer can disclose the site's key, and no cryptographer has audited this one. Turn
+    /// it on if handshakes limit the origins and you accept that (journal/handshake-kernels.md).
+    pub vectorized_ecdsa: bool,
 }
 
 /// One certificate in PEM files.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use openssl::ssl::{ErrorCode, SslStream};
-use splitkey_crypto::MasterSecret;
+use splitkey_crypto::{EphemeralKey, MasterSecret};
 use splitkey_link::digest::MANIFEST_ALPN;
 use splitkey_record::{EncryptionKey, MacAlgorithm, RecordTagger, derive_server_keys};
 use zeroize::Zeroizing;
@@ -81,11 +81,28 @@ impl RecordCounter {
 }
 
 impl Buffers {
-    /// Returns the unread length of the current record's header or, after that, of its fragment.
-    pub fn get_record_part_length(&self) -> usize {
-        match self.counter.unread_fragment_length {
-            0 => self.counter.header.len() - self.counter.header_length,
-            length => length,
+    pub fn is_between_records(&self) -> bool {
+        self.counter.header_length + self.counter.unread_fragment_length == 0
+    }
+
+    /// Returns the unread length of the current record or, if that is unknown, of its header.
+    pub fn get_record_remainder(&self) -> usize {
+        let RecordCounter {
+            header,
+            header_length,
+            unread_fragment_length,
+            ..
+        } = self.counter;
+        match (
+            header_length,
+            unread_fragment_length,
+            self.input.as_slices().0,
+        ) {
+            (0, 0, &[_, _, _, high, low, ..]) => {
+                header.len() + usize::from(u16::from_be_bytes([high, low]))
+            }
+            (_, 0, _) => header.len() - header_length,
+            (_, length, _) => length,
         }
     }
 }
@@ -129,7 +146,7 @@ enum HandshakeState {
 /// What a library has negotiated for `split` mode, after it has verified the client's Finished.
 pub(super) struct SplitSecrets {
     pub algorithm: MacAlgorithm,
-    pub master_secret: Zeroizing<[u8; 48]>,
+    pub master_secret: MasterSecret,
     pub client_random: [u8; 32],
     pub server_random: [u8; 32],
 }
@@ -138,7 +155,7 @@ impl SplitSecrets {
     /// The library does not read ahead, so the input in `buffers` resumes at a record boundary.
     fn into_established(self, buffers: Buffers) -> Established {
         let (tagger, key, opening_key) = derive_server_keys(
-            MasterSecret::new(&self.master_secret),
+            self.master_secret,
             &self.client_random,
             &self.server_random,
             self.algorithm,
@@ -175,12 +192,31 @@ impl Handshake {
             }
     }
 
+    /// Computes the key agreements of several handshakes together, which is faster than one by one.
+    /// Each comes with the input of its next [`Self::advance`], whose result this does not change.
+    pub fn prepare_batch<'a>(batch: impl Iterator<Item = (&'a mut Self, &'a [u8])>) {
+        let agreements = batch.filter_map(|(handshake, input)| {
+            let HandshakeState::Rustls(handshake) = &mut handshake.0 else {
+                return None;
+            };
+            let (key, peer_key) = handshake.take_agreement(input)?;
+            Some(((handshake, peer_key), (key, peer_key)))
+        });
+        let (handshakes, pairs): (Vec<_>, _) = agreements.unzip();
+        for ((handshake, peer_key), secret) in handshakes
+            .into_iter()
+            .zip(EphemeralKey::agree_in_batch(pairs))
+        {
+            handshake.set_shared_secret(peer_key, secret);
+        }
+    }
+
     /// Consumes client bytes and returns the bytes to send, which end with an alert on failure.
     pub fn advance(self, ciphertext: &[u8]) -> (Vec<u8>, HandshakeProgress) {
         match self.0 {
             HandshakeState::New(certificates) => {
                 if let Some(handshake) = certificates.start_rustls_handshake(ciphertext) {
-                    return advance_rustls(Box::new(handshake), &[]);
+                    return advance_rustls(handshake, &[]);
                 }
                 let stream = (certificates.create_ssl())
                     .and_then(|ssl| SslStream::new(ssl, Buffers::default()))
@@ -240,13 +276,14 @@ fn finish_openssl_handshake(mut stream: SslStream<Buffers>) -> Established {
         };
         return Established::Ordinary(OrdinarySession::new(stream), mode);
     };
+    let mut master_secret = Zeroizing::new([0; 48]);
+    session.master_key(&mut *master_secret);
     let mut secrets = SplitSecrets {
         algorithm,
-        master_secret: Zeroizing::new([0; 48]),
+        master_secret: MasterSecret::new(&master_secret),
         client_random: [0; 32],
         server_random: [0; 32],
     };
-    session.master_key(&mut *secrets.master_secret);
     ssl.client_random(&mut secrets.client_random);
     ssl.server_random(&mut secrets.server_random);
     secrets.into_established(mem::take(stream.get_mut()))
@@ -272,9 +309,7 @@ impl OrdinarySession {
 
     /// Returns what the library holds for an incomplete record or KeyUpdate.
     pub fn estimate_memory(&self) -> usize {
-        let counter = &self.stream.get_ref().counter;
-        let is_inside_record = counter.header_length + counter.unread_fragment_length > 0;
-        usize::from(is_inside_record) * OPENSSL_RECORD_MEMORY
+        usize::from(!self.stream.get_ref().is_between_records()) * OPENSSL_RECORD_MEMORY
             + usize::from(!self.stream.ssl().is_init_finished()) * OPENSSL_HANDSHAKE_MEMORY
     }
 

@@ -205,6 +205,7 @@ fn prefer_sha1_selects_it_only_for_clients_that_offer_it() {
             authority.issue("b.test", KeyType::Rsa),
         ],
         prefer_sha1: true,
+        ..TlsConfig::default()
     };
     let certificates = SiteCertificates::load(&config).unwrap();
     for host_name in ["a.test", "b.test"] {
@@ -516,6 +517,76 @@ fn no_key_is_derived_after_any_altered_byte_of_the_second_flight() {
             !matches!(progress, HandshakeProgress::Complete(_)),
             "{index}"
         );
+    }
+}
+
+/// The length of a record with a ClientKeyExchange for X25519.
+const KEY_EXCHANGE_LENGTH: usize = 42;
+
+#[test]
+fn interleaved_and_batched_handshakes_keep_their_own_secrets() {
+    let authority = Authority::new();
+    let certificates = vec![authority.issue("a.test", KeyType::Ecdsa)];
+    for vectorized_ecdsa in [false, true] {
+        let config = TlsConfig {
+            certificates: certificates.clone(),
+            vectorized_ecdsa,
+            ..TlsConfig::default()
+        };
+        let certificates = SiteCertificates::load(&config).unwrap();
+        let mut sessions = Vec::from_iter((0..21).map(|index| {
+            let mut client = authority.create_client("a.test", |_| {});
+            let handshake = exchange_hellos(&mut client, &certificates);
+            client.connect().unwrap_err();
+            let mut flight = take_output(&mut client);
+            let rest = flight.split_off(KEY_EXCHANGE_LENGTH);
+            let mut batch_input = flight.clone();
+            match index % 7 {
+                // A key of low order.
+                1 => [&mut flight, &mut batch_input]
+                    .into_iter()
+                    .for_each(|input| input[10..].fill(0)),
+                // The batch has seen another key than the library.
+                2 => batch_input[20] ^= 1,
+                // The key is incomplete, so the handshake is in no batch.
+                3 => batch_input.truncate(30),
+                _ => {}
+            }
+            (client, handshake, batch_input, flight, rest)
+        }));
+        // The second call finds no key.
+        for _ in 0..2 {
+            Handshake::prepare_batch(
+                (sessions.iter_mut()).map(|(_, handshake, input, ..)| (handshake, &input[..])),
+            );
+        }
+        let sessions = sessions.into_iter().enumerate().filter_map(
+            |(index, (client, handshake, _, flight, rest))| match (
+                handshake.advance(&flight).1,
+                index % 7,
+            ) {
+                (HandshakeProgress::Failed(_), 1 | 2) => None,
+                (HandshakeProgress::Incomplete(handshake), 0 | 3..) => {
+                    Some((client, handshake, rest))
+                }
+                _ => panic!("handshake {index} has an unexpected state"),
+            },
+        );
+        for (mut client, handshake, rest) in Vec::from_iter(sessions).into_iter().rev() {
+            let (output, HandshakeProgress::Complete(Established::Split(mut reader, ..))) =
+                handshake.advance(&rest)
+            else {
+                panic!("expected a complete handshake");
+            };
+            client.get_mut().input.extend(output);
+            client.connect().unwrap();
+            client.write_all(b"request").unwrap();
+            let mut plaintext = Vec::new();
+            reader
+                .read(&take_output(&mut client), &mut plaintext)
+                .unwrap();
+            assert_eq!(plaintext, b"request");
+        }
     }
 }
 

@@ -7,8 +7,8 @@ use splitkey_record::ContentType;
 use splitkey_tls::{Handshake, HandshakeProgress};
 
 use super::{
-    Context, Established, Transition, Transport, WorkerAction, count_error, input::InputWindow,
-    output::OutputLengths, pipeline::compute_burst_length, transport::Alert,
+    Connection, Context, Established, State, Transition, Transport, WorkerAction, count_error,
+    input::InputWindow, output::OutputLengths, pipeline::compute_burst_length, transport::Alert,
 };
 use crate::{
     admission::{ClientShare, OutageReservePermit, Refusal, Reservation},
@@ -28,6 +28,32 @@ pub(super) struct Handshaking {
     /// When the connection opened, and then when the handshake had its first turn. It ends one round
     /// trip to the client later.
     started_at: Instant,
+}
+
+/// A handshake that has left its connection for [`Handshake::prepare_batch`], with its next input.
+pub(crate) struct DetachedHandshake {
+    pub handshake: Handshake,
+    pub input: Vec<u8>,
+}
+
+impl Connection {
+    /// Returns `None` unless a handshake has started and has more input. No other method may be called
+    /// before [`Self::restore_handshake`].
+    pub fn detach_handshake(&mut self) -> Option<DetachedHandshake> {
+        let State::Handshaking(state) = &mut self.state else {
+            return None;
+        };
+        Some(DetachedHandshake {
+            handshake: state.handshake.take_if(|_| !state.ciphertext.is_empty())?,
+            input: mem::take(&mut state.ciphertext),
+        })
+    }
+
+    pub fn restore_handshake(&mut self, detached: DetachedHandshake) {
+        if let State::Handshaking(state) = &mut self.state {
+            (state.handshake, state.ciphertext) = (Some(detached.handshake), detached.input);
+        }
+    }
 }
 
 impl Handshaking {

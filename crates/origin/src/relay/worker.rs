@@ -11,6 +11,7 @@ use splitkey_catalog::{BarrierHandle, BarrierSchedule, Catalog, batch_lookups};
 use splitkey_link::frame::OriginLoad;
 
 use super::{
+    Engine,
     load::{LoadConfig, LoadSampler},
     moderation::Moderation,
     poller::Poller,
@@ -98,6 +99,9 @@ impl Worker {
             }
             self.read_input(system_time, now);
             let schedule = self.barrier_handle.run();
+            Engine::prepare_agreements(
+                (self.shards.iter_mut().flatten()).map(|shard| &mut shard.engine),
+            );
             let turn_time = batch_lookups(|| self.finish_turns(system_time, now));
             self.wait_for_events(&mut events, schedule, turn_time);
         }

@@ -5,7 +5,6 @@
 
 use std::sync::{LazyLock, Mutex};
 
-use aws_lc_rs::cipher::{AES_128, EncryptingKey, UnboundCipherKey};
 use rustls::{
     CipherSuite, CipherSuiteCommon, ConnectionTrafficSecrets, Error, SupportedCipherSuite,
     Tls12CipherSuite,
@@ -19,14 +18,16 @@ use rustls::{
     },
 };
 use splitkey_crypto::{
-    AES_BLOCK_LENGTH, HmacJob, HmacKey, MacAlgorithm, OpeningKey, Tag, build_header, sign_batch,
+    AES_BLOCK_LENGTH, CbcJob, CbcKey, HmacJob, HmacKey, MAX_TAIL_LENGTH, MacAlgorithm, OpeningKey,
+    Tag, build_header, encrypt_batch, sign_batch,
 };
-use zeroize::Zeroizing;
+
+use super::{provider::Sha256Provider, secrets::fill_random};
 
 const ENCRYPTION_KEY_LENGTH: usize = 16;
 
 pub static SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock::new(|| {
-    // It has the same key exchange, signatures, transcript hash and PRF.
+    // It has the same key exchange and signatures.
     let SupportedCipherSuite::Tls12(gcm_suite) = TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256 else {
         return Vec::new();
     };
@@ -34,8 +35,10 @@ pub static SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock::new(|| {
         SupportedCipherSuite::Tls12(Box::leak(Box::new(Tls12CipherSuite {
             common: CipherSuiteCommon {
                 suite,
+                hash_provider: &Sha256Provider,
                 ..gcm_suite.common
             },
+            prf_provider: &Sha256Provider,
             aead_alg: algorithm,
             ..*gcm_suite
         })))
@@ -58,7 +61,7 @@ impl Tls12AeadAlgorithm for CbcAlgorithm {
     fn encrypter(&self, mac_key: AeadKey, key: &[u8], _: &[u8]) -> Box<dyn MessageEncrypter> {
         Box::new(CbcEncrypter {
             mac_key: HmacKey::new(self.0, mac_key.as_ref()),
-            encryption_key: Zeroizing::new(key.into()),
+            encryption_key: CbcKey::new(key.as_array().expect("the key block has this shape")),
         })
     }
 
@@ -88,7 +91,7 @@ impl Tls12AeadAlgorithm for CbcAlgorithm {
 
 struct CbcEncrypter {
     mac_key: HmacKey,
-    encryption_key: Zeroizing<Vec<u8>>,
+    encryption_key: CbcKey,
 }
 
 impl MessageEncrypter for CbcEncrypter {
@@ -111,15 +114,18 @@ impl MessageEncrypter for CbcEncrypter {
         // TLS padding is n bytes of value n - 1.
         content.resize(padded_length, (padded_length - content.len() - 1) as u8);
 
-        // The library draws the IV.
-        let context = UnboundCipherKey::new(&AES_128, &self.encryption_key)
-            .and_then(EncryptingKey::cbc)
-            .and_then(|key| key.encrypt(&mut content))
-            .map_err(|_| Error::EncryptError)?;
-        let iv: &[u8] = (&context).try_into().map_err(|_| Error::EncryptError)?;
+        let mut iv = [0; AES_BLOCK_LENGTH];
+        fill_random(&mut iv)?;
         let mut payload = PrefixedPayload::with_capacity(iv.len() + content.len());
-        payload.extend_from_slice(iv);
+        payload.extend_from_slice(&iv);
         payload.extend_from_slice(&content);
+        encrypt_batch(std::iter::once(CbcJob {
+            key: &self.encryption_key,
+            iv,
+            body: &content,
+            tail: [0; MAX_TAIL_LENGTH],
+            output: &mut payload.as_mut()[iv.len()..],
+        }));
         Ok(OutboundOpaqueMessage::new(
             message.typ,
             message.version,

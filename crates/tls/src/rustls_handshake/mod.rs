@@ -3,21 +3,32 @@
 //! rustls does not accept, so this module changes no client's mode, suite or certificate.
 
 mod cbc_suites;
+mod provider;
+mod secrets;
 
-use std::{
-    io::Read,
-    sync::{Arc, OnceLock},
+use std::{io::Read, mem, sync::Arc};
+
+use openssl::{
+    hash::MessageDigest,
+    nid::Nid,
+    pkey::{PKey, Private},
+    sign::Verifier,
 };
-
 use rustls::{
-    KeyLog, ServerConfig, ServerConnection,
+    ServerConfig, ServerConnection,
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer},
     server::NoServerSessionStorage,
+    sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey},
 };
+use splitkey_crypto::{EphemeralKey, P256SigningKey, SharedSecret};
 use splitkey_record::MacAlgorithm;
 use zeroize::Zeroizing;
 
+use self::{
+    provider::{P256Signer, X25519Group},
+    secrets::{CurrentSecrets, KeyExchangeState, Secrets, lend_secrets},
+};
 use crate::{
     client_hello::{HTTP_PROTOCOLS, get_mac_algorithm},
     session::{Buffers, SplitSecrets},
@@ -26,74 +37,109 @@ use crate::{
 /// The record header, the handshake header and the version precede a ServerHello's random.
 const SERVER_RANDOM_OFFSET: usize = 5 + 4 + 2;
 
+/// The header of a record with only a ClientKeyExchange for X25519, and that message up to its key.
+const CLIENT_KEY_EXCHANGE_PREFIX: [u8; 10] = [22, 3, 3, 0, 37, 16, 0, 0, 33, 32];
+
+/// Returns `None` if the kernels support neither the CPU nor the curve, or OpenSSL rejects their signature.
+fn create_kernel_signer(private_key: &PKey<Private>) -> Option<Arc<dyn SigningKey>> {
+    const MESSAGE: &[u8] = b"splitkey self-test";
+    let key = (private_key.ec_key().ok())
+        .filter(|key| key.group().curve_name() == Some(Nid::X9_62_PRIME256V1))?;
+    let scalar = Zeroizing::new(key.private_key().to_vec_padded(32).ok()?);
+    let signer = P256Signer(P256SigningKey::new(scalar.as_array()?)?.into());
+    let mut verifier = Verifier::new(MessageDigest::sha256(), private_key).ok()?;
+    let is_valid = verifier
+        .verify_oneshot(&signer.sign(MESSAGE).ok()?, MESSAGE)
+        .ok()?;
+    is_valid.then(|| Arc::new(signer) as _)
+}
+
 /// Fails if rustls cannot sign with the curve of `private_key`.
 pub fn build_config(
     chain: Vec<CertificateDer<'static>>,
-    private_key: PrivatePkcs8KeyDer<'static>,
+    private_key: &PKey<Private>,
+    uses_vectorized_ecdsa: bool,
     preferred_mac: MacAlgorithm,
-) -> Result<ServerConfig, rustls::Error> {
+) -> anyhow::Result<Arc<ServerConfig>> {
     let mut cipher_suites = cbc_suites::SUITES.clone();
     cipher_suites
         .sort_by_key(|suite| get_mac_algorithm(suite.suite().to_array()) != Some(preferred_mac));
     let provider = CryptoProvider {
         cipher_suites,
         // Beside P-256, the library would prefer that slower group.
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        kx_groups: vec![&X25519Group],
+        secure_random: &CurrentSecrets,
         ..aws_lc_rs::default_provider()
     };
+    let signing_key = match uses_vectorized_ecdsa
+        .then(|| create_kernel_signer(private_key))
+        .flatten()
+    {
+        Some(signer) => signer,
+        None => {
+            let der = PrivatePkcs8KeyDer::from(private_key.private_key_to_pkcs8()?);
+            provider.key_provider.load_private_key(der.into())?
+        }
+    };
+    let resolver = SingleCertAndKey::from(CertifiedKey::new(chain, signing_key));
     // With TLS 1.2 as its only version, the library sends no downgrade sentinel.
     let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS12])?
         .with_no_client_auth()
-        .with_single_cert(chain, private_key.into())?;
+        .with_cert_resolver(Arc::new(resolver));
+    config.key_log = Arc::new(CurrentSecrets);
     config.ignore_client_order = true;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.alpn_protocols = HTTP_PROTOCOLS.map(Vec::from).into();
-    Ok(config)
-}
-
-/// Receives one handshake's client random and master secret. rustls exports the keys of AEAD suites only.
-#[derive(Default)]
-struct SecretReceiver(OnceLock<([u8; 32], Zeroizing<[u8; 48]>)>);
-
-impl KeyLog for SecretReceiver {
-    fn log(&self, _label: &str, client_random: &[u8], secret: &[u8]) {
-        if let (Ok(client_random), Ok(secret)) = (client_random.try_into(), secret.try_into()) {
-            self.0
-                .get_or_init(|| (client_random, Zeroizing::new(secret)));
-        }
-    }
-}
-
-impl std::fmt::Debug for SecretReceiver {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("SecretReceiver")
-    }
+    Ok(config.into())
 }
 
 pub struct RustlsHandshake {
     connection: ServerConnection,
-    secrets: Arc<SecretReceiver>,
+    /// `None` while the library runs.
+    secrets: Option<Box<Secrets>>,
     server_random: [u8; 32],
     pub buffers: Buffers,
 }
 
 impl RustlsHandshake {
     /// Answers `client_hello`, which is one whole record, or returns `None` if rustls refuses it.
-    pub fn start(config: &ServerConfig, client_hello: &[u8]) -> Option<Self> {
-        let (mut config, secrets) = (config.clone(), Arc::<SecretReceiver>::default());
-        config.key_log = secrets.clone();
-        let mut handshake = Self {
-            connection: ServerConnection::new(config.into()).ok()?,
-            secrets,
+    pub fn start(config: &Arc<ServerConfig>, client_hello: &[u8]) -> Option<Box<Self>> {
+        let mut handshake = Box::new(Self {
+            connection: ServerConnection::new(config.clone()).ok()?,
+            secrets: Some(Secrets::create()?),
             server_random: [0; 32],
             buffers: Buffers::default(),
-        };
+        });
         handshake.buffers.input.extend(client_hello);
         handshake.read_records().ok()?;
         let server_hello = handshake.buffers.output.get(SERVER_RANDOM_OFFSET..)?;
         handshake.server_random = *server_hello.first_chunk()?;
         Some(handshake)
+    }
+
+    /// Takes the ephemeral key and returns it with the client's, if `input` starts a ClientKeyExchange.
+    /// [`Self::set_shared_secret`] must follow.
+    pub fn take_agreement(&mut self, input: &[u8]) -> Option<(EphemeralKey, [u8; 32])> {
+        let peer_key = *input
+            .strip_prefix(&CLIENT_KEY_EXCHANGE_PREFIX)?
+            .first_chunk()?;
+        let secrets = self
+            .secrets
+            .as_mut()
+            .filter(|_| self.buffers.is_between_records())?;
+        match mem::take(&mut secrets.key_exchange) {
+            KeyExchangeState::Started(key) => return Some((key, peer_key)),
+            other => secrets.key_exchange = other,
+        }
+        None
+    }
+
+    /// The handshake fails unless the library finds `peer_key` in the client's message too.
+    pub fn set_shared_secret(&mut self, peer_key: [u8; 32], secret: SharedSecret) {
+        if let Some(secrets) = &mut self.secrets {
+            secrets.key_exchange = KeyExchangeState::Agreed { peer_key, secret };
+        }
     }
 
     /// Consumes the input up to the end of the client's Finished message. Returns the secrets once
@@ -103,12 +149,13 @@ impl RustlsHandshake {
         let mut result = Ok(());
         while result.is_ok() && connection.is_handshaking() && !buffers.input.is_empty() {
             // The library would otherwise read ahead, and decrypt the first request itself.
-            let length = buffers.get_record_part_length();
+            let length = buffers.get_record_remainder();
             result = match connection.read_tls(&mut buffers.take(length as u64)) {
                 Ok(0) => Err("the client has closed the session".into()),
-                Ok(_) => {
-                    (connection.process_new_packets().map(drop)).map_err(|error| error.to_string())
-                }
+                Ok(_) => lend_secrets(&mut self.secrets, || {
+                    connection.process_new_packets().map(drop)
+                })
+                .map_err(|error| error.to_string()),
                 Err(error) => Err(error.to_string()),
             };
         }
@@ -121,12 +168,16 @@ impl RustlsHandshake {
         }
         let suite = connection.negotiated_cipher_suite();
         let algorithm = suite.and_then(|suite| get_mac_algorithm(suite.suite().to_array()));
-        let (algorithm, (client_random, master_secret)) = (algorithm.zip(self.secrets.0.get()))
+        let master_secret = self
+            .secrets
+            .as_mut()
+            .and_then(|secrets| secrets.master_secret.take());
+        let (algorithm, (master_secret, client_random)) = (algorithm.zip(master_secret))
             .ok_or("the handshake has no master secret or no suite of split mode")?;
         Ok(Some(SplitSecrets {
             algorithm,
-            master_secret: master_secret.clone(),
-            client_random: *client_random,
+            master_secret,
+            client_random,
             server_random: self.server_random,
         }))
     }

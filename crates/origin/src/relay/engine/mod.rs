@@ -1,5 +1,6 @@
 //! Everything that a worker does apart from I/O: frames and time go in, frames come out.
 
+mod agreements;
 mod input;
 
 use std::{
@@ -78,6 +79,8 @@ pub struct Engine {
     next_majority_batch: Vec<(ConnectionKey, InputOffset)>,
     /// Of the latest input.
     input_epoch: InputEpoch,
+    /// Handshakes whose queued input may be the client's key.
+    next_agreements: Vec<ConnectionKey>,
     next_lookups: Vec<(ConnectionKey, Vec<LookupRequest>)>,
     pub(super) next_prefetches: Vec<(ConnectionKey, Box<Prefetch>)>,
     tagging: splitkey_tagging::Tagging,
@@ -146,6 +149,7 @@ impl Engine {
             next_batch: Vec::new(),
             next_majority_batch: Vec::new(),
             input_epoch: InputEpoch::default(),
+            next_agreements: Vec::new(),
             next_lookups: Vec::new(),
             next_prefetches: Vec::new(),
             tagging: dependencies.tagging.clone(),
@@ -284,6 +288,7 @@ impl Engine {
                 if is_first {
                     link.handshake_queue.push_back(key)
                 } else {
+                    self.next_agreements.push(key);
                     link.handshake_queue.push_front(key)
                 }
                 self.mark_runnable(index);
@@ -470,6 +475,7 @@ impl Engine {
 
     /// Does about 1 ms of the queued work at most. Returns whether more is ready.
     pub fn run(&mut self, now: Instant) -> bool {
+        Self::prepare_agreements([&mut *self]);
         if let Some(start) = self.saturated_at {
             self.scheduler
                 .record_turn_duration((now - start) / TURNS_PER_RUN);
