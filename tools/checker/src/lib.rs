@@ -9,6 +9,7 @@ mod model;
 mod ordering;
 mod report;
 mod settings;
+mod withheld_dates;
 
 use std::collections::{HashMap, HashSet};
 
@@ -17,6 +18,7 @@ use history::{
 };
 use model::Model;
 pub use report::{Guarantee, Report};
+use withheld_dates::WithheldDates;
 
 const MAX_ORIGIN_SHARE_PERCENT: u64 = 5;
 const IMMUTABLE_CACHE_CONTROL: &str = "public, max-age=31536000, immutable";
@@ -30,6 +32,7 @@ pub fn check_history(history: &[Event]) -> Report {
     continuity::check_healthy_restarts(history, &model, &mut report);
     settings::check_settings(history, &model, &mut report);
 
+    let withheld_dates = WithheldDates::new(history);
     let mut session_values = HashSet::new();
     let mut previous_samples = HashMap::new();
     for event in history {
@@ -47,7 +50,7 @@ pub fn check_history(history: &[Event]) -> Report {
             Event::ForbiddenWrite(write) => check_forbidden_write(write, &mut report),
             Event::ForeignGeneration(_) => report.add_count("generations of other publishers", 1),
             Event::Exchange(exchange) => {
-                check_exchange(exchange, &model, &mut report);
+                check_exchange(exchange, &model, &withheld_dates, &mut report);
                 check_revocation(exchange, &model, &mut report);
             }
             Event::TakeoverDownload { size, exchange } => {
@@ -118,7 +121,12 @@ pub fn check_history(history: &[Event]) -> Report {
 }
 
 /// Applies the rules that hold in every generation.
-fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
+fn check_exchange(
+    exchange: &Exchange,
+    model: &Model,
+    withheld_dates: &WithheldDates,
+    report: &mut Report,
+) {
     let mut add_violation =
         |guarantee, rule| report.add_violation(guarantee, format!("{rule}: {exchange:?}"));
     match exchange.failure {
@@ -182,6 +190,7 @@ fn check_exchange(exchange: &Exchange, model: &Model, report: &mut Report) {
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
         && (response.last_modified.is_none()
+            && !withheld_dates.allows_missing_date(exchange.request_time, response.head_time)
             || response.cache_control.as_deref() != Some(cache_control))
     {
         add_violation(

@@ -359,6 +359,31 @@ fn resume_guard_refuses_every_range_but_one_from_the_start() {
 }
 
 #[test]
+fn date_may_be_withheld_only_just_after_an_hour_of_dates_and_then_matches_none() {
+    let create_history = |last_generation: u64, time, matches_date: bool| {
+        let writes = (3..=last_generation).flat_map(|generation| {
+            let (time, outcome) = (1000 + generation, WriteOutcome::Confirmed(generation));
+            [
+                create_plan(generation, Some(generation as u32)),
+                create_write(time..time, generation, outcome),
+            ]
+        });
+        let read = create_edited_read(time, last_generation as u32, |exchange, response| {
+            response.last_modified = None;
+            exchange.request.condition = Some(Condition::IfModifiedSince(2));
+            if matches_date {
+                (response.status, response.body) = (304, Body::Unidentified);
+            }
+        });
+        writes.chain([create_read(250, 2), read])
+    };
+    assert_violations(create_history(3600, 5000, false), &[]);
+    assert_violations(create_history(3599, 5000, false), &[Validators]);
+    assert_violations(create_history(3600, 11_000_000, false), &[Validators]);
+    assert_violations(create_history(3600, 5000, true), &[Validators]);
+}
+
+#[test]
 fn restored_path_keeps_its_date() {
     let create_history = |date| {
         [
