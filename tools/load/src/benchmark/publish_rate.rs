@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use splitkey_harness::{
     Client, Cluster, ClusterOptions, Mode, Node, Proxy, RunCommand, identify_version, wait_until,
@@ -33,6 +33,8 @@ const PROJECT_COUNT: usize = 1000;
 const STATIC_FILE_COUNT: usize = 200;
 const FILE_SIZE: u64 = 2000;
 const CONNECTIONS_PER_EDGE: usize = 8;
+/// A run prints this many lines about the origins' resources.
+const SAMPLE_COUNT: u32 = 10;
 
 #[derive(clap::Args)]
 pub struct PublishRateOptions {
@@ -51,6 +53,9 @@ pub struct PublishRateOptions {
     /// Requests per second for unchanged paths, in all
     #[arg(long, default_value_t = 1000.0)]
     request_rate: f64,
+    /// A publish that is due while this many are running fails. Each is a process on this machine
+    #[arg(long, default_value_t = 400)]
+    max_running: usize,
     /// Regions that the publishers take in turn
     #[arg(long, value_delimiter = ',', default_value = "0,1,2,3", value_parser = clap::value_parser!(u8).range(..4))]
     publisher_regions: Vec<u8>,
@@ -81,6 +86,9 @@ struct Run<'a> {
     publishes: Mutex<Vec<Publish>>,
     failures: Mutex<Vec<String>>,
     reconnection_count: AtomicUsize,
+    running_count: AtomicUsize,
+    /// Of the requests for unchanged paths since the last sample.
+    recent_request_times: Mutex<Vec<Duration>>,
 }
 
 fn get_round_trip_time(source_region: usize, target_region: usize) -> Duration {
@@ -173,8 +181,11 @@ impl Run<'_> {
     }
 
     fn create_command(&self, subcommand: &str, region: usize) -> Command {
-        let mut command = Command::new(&self.cluster.binary);
+        // A publisher has a machine of its own, so it must not take a core from a node or a client.
+        let mut command = Command::new("nice");
         command
+            .args(["-n", "19"])
+            .arg(&self.cluster.binary)
             .args([subcommand, "--config"])
             .arg(&self.publisher_configs[region]);
         command
@@ -250,12 +261,55 @@ impl Run<'_> {
     fn run_publishers(&self) {
         let (start_time, rate) = (Instant::now(), self.options.rate);
         scope(|scope| {
+            scope.spawn(|| self.record_failure(self.print_samples()));
             for version in 1..=(self.options.duration.as_secs_f64() * rate) as u32 {
                 let time = start_time + Duration::from_secs_f64(f64::from(version) / rate);
                 sleep(time - Instant::now());
-                scope.spawn(move || self.record_failure(self.publish_release(version, time)));
+                scope.spawn(move || {
+                    let running_count = self.running_count.fetch_add(1, SeqCst);
+                    self.record_failure(match running_count < self.options.max_running {
+                        true => self.publish_release(version, time),
+                        false => Err(anyhow!("{running_count} publishes are still running")),
+                    });
+                    self.running_count.fetch_sub(1, SeqCst);
+                });
             }
         });
+    }
+
+    /// Prints what may grow with time, for each part of the publishers' duration.
+    fn print_samples(&self) -> Result<()> {
+        let (interval, start_time) = (self.options.duration / SAMPLE_COUNT, Instant::now());
+        let (mut cpu_time, mut publish_count) = (self.read_origin_cpu_time()?, 0);
+        self.recent_request_times.lock().clear();
+        for index in 1..=SAMPLE_COUNT {
+            sleep(start_time + index * interval - Instant::now());
+            let mut request_times = std::mem::take(&mut *self.recent_request_times.lock());
+            let mut publish_times = Vec::from_iter(
+                (self.publishes.lock()[publish_count..].iter()).map(|own| own.duration),
+            );
+            publish_count += publish_times.len();
+            request_times.sort();
+            publish_times.sort();
+            let previous_cpu_time = std::mem::replace(&mut cpu_time, self.read_origin_cpu_time()?);
+            let mut max_memory = 0;
+            for origin in &self.cluster.origins {
+                max_memory = max_memory.max(origin.get_process().read_anonymous_memory()?);
+            }
+            let load_average = fs::read_to_string("/proc/loadavg")?;
+            println!(
+                "  until {:.0?}: p99 of publishes {:.2?}, of other paths {:.2?}; origins {:.2} cores, at most {} MiB; \
+                 {} failures so far; load average {}",
+                index * interval,
+                get_percentile(&publish_times, 99.0),
+                get_percentile(&request_times, 99.0),
+                (cpu_time - previous_cpu_time).div_duration_f64(interval),
+                max_memory >> 20,
+                self.failures.lock().len(),
+                load_average.split(' ').next().unwrap_or_default(),
+            );
+        }
+        Ok(())
     }
 
     fn record_failure(&self, result: Result<()>) {
@@ -282,6 +336,7 @@ impl Run<'_> {
         rate: f64,
         is_finished: &AtomicBool,
         send_request: impl Fn(&mut Client) -> Result<()>,
+        record_time: impl Fn(Duration),
     ) -> Result<Vec<Duration>> {
         let mut client = self.cluster.connect(edge_index, Mode::Sha256)?;
         let (mut times, mut next_time) = (Vec::new(), Instant::now());
@@ -304,7 +359,9 @@ impl Run<'_> {
                 client = self.cluster.connect(edge_index, Mode::Sha256)?;
             }
             self.record_failure(result);
-            times.push(start_time.elapsed());
+            let time = start_time.elapsed();
+            times.push(time);
+            record_time(time);
         }
         Ok(times)
     }
@@ -347,8 +404,17 @@ impl Run<'_> {
                         false => self.read_unchanged_path(client),
                     };
                     let rate = if is_changed { 4.0 } else { rate };
+                    let record_time = move |time| {
+                        (self.recent_request_times.lock()).extend((!is_changed).then_some(time))
+                    };
                     scope.spawn(move || {
-                        self.run_client(index % REGION_COUNT, rate, is_finished, send_request)
+                        self.run_client(
+                            index % REGION_COUNT,
+                            rate,
+                            is_finished,
+                            send_request,
+                            record_time,
+                        )
                     })
                 }))
             });
@@ -482,8 +548,11 @@ impl Run<'_> {
         let request_time = print_times("requests for other paths", unchanged);
         print_times("requests for changed paths", changed);
         let reconnection_count = self.reconnection_count.load(SeqCst);
+        let verdict_count =
+            (self.cluster.read_metrics()?).sum("splitkey_edge_slow_origin_verdicts_total");
         println!(
-            "origins: {core_count:.2} cores in all; {reconnection_count} idle connections closed"
+            "origins: {core_count:.2} cores in all; {reconnection_count} idle connections closed, \
+             {verdict_count} verdicts of a slow origin"
         );
         self.print_origins()?;
         self.record_failure(self.check_rollback());
@@ -528,6 +597,8 @@ fn run_archives(options: &PublishRateOptions, archive_count: usize) -> Result<()
         publishes: Mutex::default(),
         failures: Mutex::default(),
         reconnection_count: AtomicUsize::new(0),
+        running_count: AtomicUsize::new(0),
+        recent_request_times: Mutex::default(),
     };
     run.measure_all()
 }
