@@ -84,6 +84,9 @@ seen once) and T (faults of the tests).
 - [Keeping one archive from harming another](archive-isolation.md)
 - [Archives as records](archives.md)
 - [Publishing 20 times a second](publish-rate.md)
+- [The round trips of a small publish](publish-latency.md)
+- [Admission of publishes](publish-admission.md)
+- [Claims for commands that keep losing](claims.md)
 - [Durations on a counter of elapsed time](elapsed-time.md)
 - [A mount that disappears](deletion-guard.md)
 - [Speed of publishing](publish-speed.md)

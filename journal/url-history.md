@@ -58,3 +58,23 @@ response's validators may match, a bare range must get 412, and the date must ha
 CPU time of three origins per request, for 5,000 sequential requests from curl (development profile, a busy machine, one run each): 260 µs without
 settings, 238 with 1,000 patterns, 268 with 19,000 moved redirects, and 118 for a redirect that had moved 365 times. The differences are
 noise. The largest of those files took 0.7 s to apply.
+
+## Not built: one rule in place of the search
+
+The proposal: a URL's date is the maximum over its file and each changed symlink or rule on the way, and the resume guard applies if any of them replaced something.
+Each form of it breaks a promise of the manual.
+
+| Form | Sequence | Result |
+|---|---|---|
+| The maximum of the file's `Last-Modified` and the rule's date | A root moves at time 100. The file behind it is then replaced, with modification times 50 and 60, as rsync preserves them | Both versions have date 100, so a date validates other content |
+| The maximum of the file's publish time and the rule's date | `stable` moves from one suite to the next, and most files behind it are equal | Safe, but every one gets a new date and the resume guard. The manual promises that the same content keeps its date, and each downstream mirror would fetch the whole suite again |
+| Either, over the rules *on the way* | A redirect from `/a` to `/b` moves to `/c`, whose file is older. The client repeats its date at `/c` | No rule is on the way to `/c`, so `curl -z` and `wget -N` keep the old file. [W5](bugs/w5-moved-redirect.md) needs the search through the aliases of `/c` |
+| Either | A redirect or root is removed | Nothing is on the way any more, yet the URL's content has changed. The former rules must be kept and looked up, which is the search |
+
+Only the second form is safe, and only with the last two searches added back. It would delete the comparison behind moved symlinks (`symlink_dates.rs`), at the price of a released promise,
+and a cluster with origins of 0.4.0 must still give the same dates. The search costs a publish nothing measurable since [an index selects the symlinks](publish-rate.md#dates) that a change can reach.
+So it stays.
+
+What was missing is a check of "a date never validates other content" at high rates. The history checker refused every response without `Last-Modified`, so no history with
+withheld dates could pass. It now allows one only after 3,600 changes, and within 10 s of a change or during a fault. A date condition that such a response matches
+still counts as its date, and so fails if other content has had that date.

@@ -25,3 +25,8 @@ with changes there. A source with more than about 100 top-level names still coun
 
 [Every commit records what it has compared and changed](../publish-rate.md#conflicts), in up to 128 KiB each, so the limit is about 3,000 top-level names.
 `slow_job_commits_beside_a_source_with_thousands_of_names` has 2,000.
+
+## Claims
+
+Past that limit, the job that loses twice [claims its paths](../claims.md), and the confirmations wait for it. The two objections above no longer hold: a claim is released
+for a long upload, and claims are granted in order. `H65 --confirmations` has 4,000 names.

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use splitkey_catalog::state::ArchiveSummary;
 use splitkey_catalog::state::{
@@ -53,6 +54,9 @@ pub const SNAPSHOT_ROUTE: Route = Route {
 pub const BATCH_LENGTH: usize = 4096;
 /// Bytes of paths and symlink targets in one log entry.
 pub const MAX_BATCH_SIZE: usize = 1 << 20;
+
+/// Bytes of the content that a request may carry beside its other fields.
+pub const MAX_INLINE_SIZE: u64 = 256 << 10;
 
 /// Linux's default send buffer limits one connection to about 30 MB/s at a round trip of 100 ms.
 pub const CONNECTIONS_PER_PEER: usize = 4;
@@ -100,7 +104,7 @@ impl Stripe {
 
 /// A message that names its own [`Call`].
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
-    const PATH: &str;
+    const ROUTE: Route;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -113,7 +117,7 @@ impl<R> Default for Call<R> {
 }
 
 impl<R: Request> Rpc for Call<R> {
-    const ROUTE: Route = declare_route(R::PATH);
+    const ROUTE: Route = R::ROUTE;
     type Request = R;
     type Reply = Result<R::Reply, Rejection>;
 }
@@ -154,11 +158,11 @@ impl CatalogClock {
 macro_rules! define_requests {
     ($($(#[$documentation:meta])* $path:literal: $name:ident { $($field:ident: $type:ty),* } -> $reply:ty;)*) => {$(
         $(#[$documentation])*
-        #[derive(Serialize, Deserialize)]
+        #[derive(Clone, Serialize, Deserialize)]
         pub struct $name { $(pub $field: $type),* }
 
         impl Request for $name {
-            const PATH: &str = concat!("/admin/publishing/", $path);
+            const ROUTE: Route = declare_route(concat!("/admin/publishing/", $path));
             type Reply = $reply;
         }
     )*};
@@ -237,6 +241,13 @@ define_requests! {
     "begin-staged": BeginStaged { begin: BeginScoped, changes: Arc<[Change]> } -> u64;
     /// Like [`Replicate`] and then `commit`, whose count of the copies runs meanwhile. It needs catalog format 7.
     "replicate-and-commit": ReplicateAndCommit { commit: Commit, timeout: Duration } -> u64;
+    /// Like [`BeginStaged`], an upload of `contents` and [`ReplicateAndCommit`]. After `None` it has not committed,
+    /// and the publication can continue with those requests. It needs catalog format 7.
+    "publish-small": PublishSmall { staged: BeginStaged, description: String, contents: Vec<(BlobRef, Bytes)> } -> Option<u64>;
+    /// Creates or renews a claim of `paths` for the nonce of `id`. Returns the generation at its grant, or `None`
+    /// while it waits for an earlier claim. It needs catalog format 7.
+    "renew-claim": RenewClaim { id: PublicationId, prefix: CatalogPath, paths: Vec<CatalogPath> } -> Option<u64>;
+    "release-claim": ReleaseClaim { nonce: u128 } -> ();
 }
 
 impl FindAbsent {

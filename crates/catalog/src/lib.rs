@@ -7,8 +7,8 @@ pub mod state;
 
 pub use consensus::{
     BarrierHandle, BarrierSchedule, BlobCheckRequest, BlobIndex, Catalog, ClusterView,
-    ConsensusConfig, DeclareLost, FreshState, LogHistory, OriginMember, ProposeError,
-    ReleasedBlobs, RestorePurpose, RetainedBlobs, StateVersion, Unavailable, admin,
+    ConsensusConfig, DeclareLost, FreshState, LogHistory, OriginMember, PreparedCommit,
+    ProposeError, ReleasedBlobs, RestorePurpose, RetainedBlobs, StateVersion, Unavailable, admin,
     fetch_awaited_origins, restore_catalog,
 };
 pub use splitkey_pages::{

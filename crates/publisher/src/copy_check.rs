@@ -13,7 +13,27 @@ use super::{
     Plan, Planner, PublishError, Result, session::QUERY_CONCURRENCY, source::SourceDirectory,
 };
 
+/// Up to this many files are first looked up, which can save a round trip to the majority.
+const MAX_LOOKUP_COUNT: usize = 128;
+
 impl Planner<'_> {
+    /// Tells whether the commit is known to count the copies of all files in `directories`.
+    async fn changes_every_file(self, directories: &[SourceDirectory]) -> Result<bool> {
+        let (mut paths, mut contents) = (Vec::new(), Vec::new());
+        for directory in directories {
+            for child in (directory.children.iter()).filter(|own| own.content.as_blob().is_some()) {
+                if paths.len() == MAX_LOOKUP_COUNT {
+                    return Ok(false);
+                }
+                paths.push(directory.catalog_path.join(&child.name)?);
+                contents.push(&child.content);
+            }
+        }
+        let entries = self.session.get_entries(self.generation, &paths).await?;
+        Ok((entries.iter().zip(contents))
+            .all(|(entry, content)| entry.as_ref().is_none_or(|own| own.content != *content)))
+    }
+
     /// Returns the files that are published in `directories` and short of copies. With `is_partial`, it
     /// examines only the paths of their `children`.
     pub(super) async fn check_copies(
@@ -21,6 +41,9 @@ impl Planner<'_> {
         directories: &[SourceDirectory],
         is_partial: bool,
     ) -> Result<Vec<BlobRef>> {
+        if self.changes_every_file(directories).await? {
+            return Ok(Vec::new());
+        }
         let mut paths = Vec::new();
         for directory in directories {
             match is_partial {

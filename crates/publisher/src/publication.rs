@@ -7,25 +7,31 @@ use std::{
 };
 
 use backon::{BackoffBuilder, ExponentialBuilder};
+use bytes::Bytes;
 use splitkey_admin_api::{
     pack,
     publishing::{
         Abandon, Abort, BeginScoped, BeginStaged, Call, CheckLogSpace, CheckSpace, Commit,
-        FindMissing, GetCapabilities, GetFormatVersion, GetGeneration, GetTakedowns, Prefetch,
-        Replicate, ReplicateAndCommit, Stage, get_unix_time, split_changes,
+        FindMissing, GetCapabilities, GetFormatVersion, GetGeneration, GetTakedowns,
+        MAX_INLINE_SIZE, Prefetch, PublishSmall, Replicate, ReplicateAndCommit, Stage,
+        get_unix_time, split_changes,
     },
 };
 use splitkey_catalog::state::{
     CatalogPath, Change, FormatVersion, MAX_EXPIRY_DELAY, PathExpiry, PublicationId, Rejection,
+    SubtreeSet,
 };
 use splitkey_link::rpc;
 use splitkey_store::BlobRef;
+use tokio::sync::Mutex;
 
 use super::{
-    Plan, Planner, PublishError, Result, Session, build_path_parser, create_progress_bar,
-    source::SourceFile,
+    Plan, Planner, PublishError, Result, Session, build_path_parser,
+    claim::{Claim, list_claimed_paths},
+    create_progress_bar,
+    source::{SourceFile, copy_files},
     summary::{Confirmation, print_changes},
-    upload::upload_sources,
+    upload::{join_local_task, upload_sources},
 };
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
@@ -33,6 +39,10 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_JOINED_REPLICATION: Duration = Duration::from_secs(2);
 /// Attempts that may lose to another publisher, however long each one takes.
 const MIN_ATTEMPT_COUNT: usize = 5;
+/// Later attempts claim their paths.
+const MAX_UNCLAIMED_ATTEMPT_COUNT: usize = 2;
+/// Other publishes do not wait for a longer upload, unless the command has given way to them before.
+const MAX_CLAIMED_UPLOAD_SIZE: u64 = 16 << 20;
 const CONFLICT_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(15))
     .with_max_delay(Duration::from_millis(150))
@@ -102,16 +112,20 @@ pub async fn publish_plan(
         archive: request.prefix.clone().filter(|_| request.is_archive),
         request,
         opened_ids: Vec::new(),
+        losses: Losses::default(),
+        claim: Mutex::default(),
+        has_released_for_upload: false.into(),
         uploaded_count: 0.into(),
         uploaded_size: 0.into(),
     };
     let start = Instant::now();
     let mut delays = CONFLICT_BACKOFF.build().zip(1..);
     let result = loop {
-        match (
-            publication.run_attempt(&mut build_plan).await,
-            delays.next(),
-        ) {
+        let result = publication.run_attempt(&mut build_plan).await;
+        if result.is_err() || options.dry_run {
+            publication.release_claim().await;
+        }
+        match (result, delays.next()) {
             (Err(PublishError::Conflict { .. }), Some((delay, attempt_count)))
                 if options.if_generation.is_none()
                     && (attempt_count < MIN_ATTEMPT_COUNT
@@ -126,6 +140,18 @@ pub async fn publish_plan(
     result
 }
 
+/// What a command's lost attempts tell the next.
+#[derive(Default)]
+struct Losses {
+    count: usize,
+    /// The base of the last attempt.
+    generation: u64,
+    /// What the last plan has compared or changed.
+    paths: SubtreeSet,
+    /// Other publishes have pushed an attempt's base generation out of the history.
+    has_lost_base: bool,
+}
+
 struct Publication<'a> {
     session: &'a Session,
     options: &'a CommitOptions,
@@ -134,6 +160,9 @@ struct Publication<'a> {
     archive: Option<CatalogPath>,
     /// Attempts that lost a conflict stay open, so that their uploads remain reserved.
     opened_ids: Vec<PublicationId>,
+    losses: Losses,
+    claim: Mutex<Option<Claim>>,
+    has_released_for_upload: AtomicBool,
     uploaded_count: AtomicUsize,
     uploaded_size: AtomicU64,
 }
@@ -144,11 +173,8 @@ impl Publication<'_> {
         build_plan: &mut impl AsyncFnMut(Planner) -> Result<Plan>,
     ) -> Result<()> {
         let session = self.session;
-        let (generation, _) = tokio::try_join!(
-            session.read_base_generation(),
-            session.call(GetCapabilities {})
-        )?;
-
+        let id = self.begin_attempt().await?;
+        let generation = id.base_generation;
         let planner = Planner {
             session,
             generation,
@@ -171,8 +197,11 @@ impl Publication<'_> {
                 return print_changes(&plan.changes, self.options.json)
                     .map_err(PublishError::from_local);
             }
-            let new_generation = self.commit_plan(planner, &mut plan).await?;
-            self.opened_ids.pop();
+            if let Some(prefix) = &self.request.prefix {
+                self.losses.paths = list_claimed_paths(&plan, prefix);
+            }
+            let new_generation = self.commit_plan(id, &mut plan).await?;
+            self.opened_ids.retain(|opened| *opened != id);
             let confirmation = Confirmation {
                 generation: new_generation,
                 uploaded_count: self.uploaded_count.load(Ordering::Relaxed),
@@ -183,10 +212,10 @@ impl Publication<'_> {
             Ok(())
         };
         attempt.await.map_err(|error| match error {
-            // Other publishes have pushed the compared generation out of the history.
             PublishError::Rejected(Rejection::GenerationNotRetained(expired))
                 if (generation..=generation + 1).contains(&expired) =>
             {
+                self.losses.has_lost_base = true;
                 PublishError::Conflict {
                     expected: generation,
                     current: expired + 1,
@@ -194,6 +223,44 @@ impl Publication<'_> {
             }
             other => other,
         })
+    }
+
+    /// Chooses the attempt's base generation, and acquires a claim if earlier attempts have lost.
+    async fn begin_attempt(&mut self) -> Result<PublicationId> {
+        let (session, losses) = (self.session, &mut self.losses);
+        // A claim without paths delays no other command, and only keeps the base generation.
+        let paths = match losses.count >= MAX_UNCLAIMED_ATTEMPT_COUNT {
+            true => Some(losses.paths.clone()),
+            false => losses.has_lost_base.then(SubtreeSet::default),
+        };
+        let claim = match paths.zip(self.request.prefix.as_ref()) {
+            Some((paths, prefix)) => {
+                Claim::acquire(session, losses.generation, prefix, &paths).await?
+            }
+            None => None,
+        };
+        let id = match &claim {
+            Some(claim) => claim.id,
+            None => {
+                let (base_generation, _) = tokio::try_join!(
+                    session.read_base_generation(),
+                    session.call(GetCapabilities {})
+                )?;
+                PublicationId {
+                    base_generation,
+                    nonce: rand::random(),
+                }
+            }
+        };
+        (losses.count, losses.generation) = (losses.count + 1, id.base_generation);
+        *self.claim.get_mut() = claim;
+        Ok(id)
+    }
+
+    async fn release_claim(&self) {
+        if let Some(claim) = self.claim.lock().await.take() {
+            let _ = tokio::time::timeout(RELEASE_TIMEOUT, claim.release(self.session)).await;
+        }
     }
 
     async fn check_expected_generation(&self, planner: Planner<'_>) -> Result<()> {
@@ -219,29 +286,123 @@ impl Publication<'_> {
         }
     }
 
-    async fn commit_plan(&mut self, planner: Planner<'_>, plan: &mut Plan) -> Result<u64> {
-        let session = self.session;
-        let id = PublicationId {
-            base_generation: planner.generation,
-            nonce: rand::random(),
-        };
-        let (prefix, is_archive) = (self.request.prefix.clone(), self.request.is_archive);
+    async fn commit_plan(&mut self, id: PublicationId, plan: &mut Plan) -> Result<u64> {
+        let prefix = self.request.prefix.clone();
         let named_archive =
             (self.archive.clone()).filter(|archive| Some(archive) != prefix.as_ref());
-        let create_begin = || BeginScoped {
+        let records = self.list_records(plan, named_archive).await?;
+        let first_batch = (is_one_batch(&plan.changes))
+            .then(|| [&plan.changes[..], &records].concat())
+            .filter(|changes| is_one_batch(changes));
+        let staged = match first_batch {
+            Some(changes) if self.supports_archive_records().await? => Some(BeginStaged {
+                begin: self.create_begin(id),
+                changes: changes.into(),
+            }),
+            _ => None,
+        };
+        let small_request = match &staged {
+            Some(staged) => self.create_small_request(staged, plan).await?,
+            None => None,
+        };
+        let mut is_unsettled = false;
+        if let Some(request) = small_request {
+            // After a conflict or a lost reply it may be open too.
+            self.opened_ids.push(id);
+            match self.publish_small(request).await {
+                Ok(Ok(Some(generation))) => return Ok(generation),
+                Ok(Ok(None)) => {}
+                Ok(Err(Rejection::GenerationNotRetained(_))) | Err(_) => is_unsettled = true,
+                Ok(Err(rejection)) => return Err(rejection.into()),
+            }
+        }
+        match self.commit_in_steps(id, plan, staged, records).await {
+            Err(error @ (PublishError::Aborted(_) | PublishError::UnknownOutcome { .. })) => {
+                Err(error)
+            }
+            Err(error) if is_unsettled => self.settle_publication(id, error).await,
+            result => result,
+        }
+    }
+
+    fn create_begin(&self, id: PublicationId) -> BeginScoped {
+        BeginScoped {
             id,
             time: get_unix_time(),
-            prefix: prefix.clone(),
-            is_archive,
+            prefix: self.request.prefix.clone(),
+            is_archive: self.request.is_archive,
+        }
+    }
+
+    /// Returns `None` if `plan` has large files, or needs a request between its first batch and its commit.
+    async fn create_small_request(
+        &self,
+        staged: &BeginStaged,
+        plan: &Plan,
+    ) -> Result<Option<PublishSmall>> {
+        let size: u64 = plan.sources.iter().map(|(blob, _)| blob.size).sum();
+        if size > MAX_INLINE_SIZE
+            || !plan.taken_down_blobs.is_empty()
+            || !plan.expiring.is_empty()
+            || self.request.prefetch_timeout.is_some()
+        {
+            return Ok(None);
+        }
+        let missing = self.find_missing(&plan.sources).await?;
+        let (blobs, files): (Vec<_>, Vec<_>) = missing.into_iter().cloned().unzip();
+        let read_files = tokio::task::spawn_blocking(move || {
+            let mut content = Vec::new();
+            copy_files(&files, &mut content, |_| {}).map(|()| Bytes::from(content))
+        });
+        let mut content = join_local_task(read_files).await?;
+        let contents = (blobs.into_iter()).map(|blob| {
+            (
+                blob,
+                content.split_to(content.len().min(blob.size as usize)),
+            )
+        });
+        Ok(Some(PublishSmall {
+            staged: staged.clone(),
+            description: self.request.description.clone(),
+            contents: contents.collect(),
+        }))
+    }
+
+    /// Sends `request` only once, because the separate requests report the cause of a failure. After the
+    /// outer error, the publication may yet be committed.
+    async fn publish_small(&self, request: PublishSmall) -> Result<Result<Option<u64>, Rejection>> {
+        let (client, request) = (&self.session.client, &request);
+        let attempt = |origin| async move {
+            Ok(client
+                .invoke(Call::<PublishSmall>::default(), origin, request)
+                .await?)
         };
-        let is_one_batch = |changes: &[Change]| split_changes(changes).len() <= 1;
-        let mut records = self.list_records(plan, named_archive).await?;
-        let first_batch =
-            is_one_batch(&plan.changes).then(|| [&plan.changes[..], &records].concat());
-        let is_staged = match first_batch.filter(|changes| is_one_batch(changes)) {
-            Some(changes) => self.begin_staged(create_begin(), changes).await?,
-            None => false,
+        let reply = self.session.run_once(attempt).await?;
+        if let Ok(Some(_)) = reply {
+            self.record_uploads(request.contents.iter().map(|(blob, _)| *blob));
+        }
+        Ok(reply)
+    }
+
+    /// `staged` has the plan's changes and `records`, if the site takes them in one request.
+    async fn commit_in_steps(
+        &mut self,
+        id: PublicationId,
+        plan: &mut Plan,
+        staged: Option<BeginStaged>,
+        mut records: Vec<Change>,
+    ) -> Result<u64> {
+        let (session, begin, is_staged) = (self.session, self.create_begin(id), staged.is_some());
+        let create_begin = || BeginScoped {
+            time: get_unix_time(),
+            ..begin.clone()
         };
+        if let Some(staged) = staged {
+            // After a conflict or a lost reply it may be open too.
+            self.opened_ids.push(id);
+            self.opened_ids.dedup();
+            session.call(staged).await?;
+        }
         if !is_staged {
             // An origin would refuse the files only after the preceding batches of removals.
             if !plan.sources.is_empty() && !is_one_batch(&plan.changes) {
@@ -259,7 +420,7 @@ impl Publication<'_> {
                 .all(|blob| takedowns.contains(blob))
             {
                 return Err(PublishError::Conflict {
-                    expected: planner.generation,
+                    expected: id.base_generation,
                     current: session.call(GetGeneration {}).await?,
                 });
             }
@@ -315,18 +476,6 @@ impl Publication<'_> {
             result = steps => result,
             never = renewals => never,
         }
-    }
-
-    /// Opens a publication with its first batch in one request. Returns `false` if the site cannot do that.
-    async fn begin_staged(&mut self, begin: BeginScoped, changes: Vec<Change>) -> Result<bool> {
-        if !self.supports_archive_records().await? {
-            return Ok(false);
-        }
-        let (id, changes) = (begin.id, changes.into());
-        let result = self.session.call(BeginStaged { begin, changes }).await;
-        // After a conflict or a lost reply it may be open too.
-        self.opened_ids.push(id);
-        result.map(|_| true)
     }
 
     async fn supports_archive_records(&self) -> Result<bool> {
@@ -396,25 +545,42 @@ impl Publication<'_> {
         Ok(batch_count + batches.len())
     }
 
+    async fn find_missing<'a>(
+        &self,
+        sources: &'a [(BlobRef, SourceFile)],
+    ) -> Result<Vec<&'a (BlobRef, SourceFile)>> {
+        let blobs = Vec::from_iter(sources.iter().map(|(blob, _)| *blob));
+        let missing = (self.session).call_in_batches(&blobs, |blobs| FindMissing { blobs });
+        let missing = HashSet::<_>::from_iter(missing.await?);
+        Ok(Vec::from_iter(
+            sources.iter().filter(|(blob, _)| missing.contains(blob)),
+        ))
+    }
+
+    fn record_uploads(&self, blobs: impl Iterator<Item = BlobRef>) {
+        for blob in blobs {
+            self.uploaded_count.fetch_add(1, Ordering::Relaxed);
+            self.uploaded_size.fetch_add(blob.size, Ordering::Relaxed);
+        }
+    }
+
     /// Returns the number of blobs that it has uploaded.
     async fn upload_missing(&self, sources: &[(BlobRef, SourceFile)]) -> Result<usize> {
-        let session = self.session;
-        let blobs = Vec::from_iter(sources.iter().map(|(blob, _)| *blob));
-        let missing: HashSet<_> = session
-            .call_in_batches(&blobs, |blobs| FindMissing { blobs })
-            .await?
-            .into_iter()
-            .collect();
-        let sources = Vec::from_iter(sources.iter().filter(|(blob, _)| missing.contains(blob)));
-        let size = missing.iter().map(|blob| blob.size).sum();
+        let (session, sources) = (self.session, self.find_missing(sources).await?);
+        let size = sources.iter().map(|(blob, _)| blob.size).sum();
         if size > pack::CHUNK_SIZE as u64 {
             session.call(CheckSpace { size }).await?;
         }
+        // If this attempt then loses, its uploads stay reserved for the next.
+        if size > MAX_CLAIMED_UPLOAD_SIZE
+            && self.claim.lock().await.is_some()
+            && !self.has_released_for_upload.swap(true, Ordering::Relaxed)
+        {
+            self.release_claim().await;
+        }
         upload_sources(session, &sources, &create_progress_bar("uploading", size)).await?;
-        self.uploaded_count
-            .fetch_add(missing.len(), Ordering::Relaxed);
-        self.uploaded_size.fetch_add(size, Ordering::Relaxed);
-        Ok(missing.len())
+        self.record_uploads(sources.iter().map(|(blob, _)| *blob));
+        Ok(sources.len())
     }
 
     async fn commit(
@@ -451,17 +617,29 @@ impl Publication<'_> {
             Ok(reply?)
         });
         let cause = match commit.await {
-            Err(error) => Box::new(error),
-            Ok(Err(rejection @ Rejection::GenerationNotRetained(_))) => Box::new(rejection.into()),
+            Err(error) => error,
+            Ok(Err(rejection @ Rejection::GenerationNotRetained(_))) => rejection.into(),
             Ok(verdict) => return Ok(verdict?),
         };
-        // The commit may be in the log. Whichever of it and the abort is first decides.
+        (self.settle_publication(id, PublishError::Aborted(cause.into()))).await
+    }
+
+    /// A commit of `id` may be in the log, or on its way. Whichever of it and the abort is first decides.
+    /// `error` is the result if that is the abort.
+    async fn settle_publication(&self, id: PublicationId, error: PublishError) -> Result<u64> {
         match self.session.call(Abort { id }).await {
-            Ok(generation) => generation.ok_or(PublishError::Aborted(cause)),
+            Ok(generation) => generation.ok_or(error),
             Err(_) => Err(PublishError::UnknownOutcome {
                 base_generation: id.base_generation,
-                cause,
+                cause: match error {
+                    PublishError::Aborted(cause) => cause,
+                    cause => cause.into(),
+                },
             }),
         }
     }
+}
+
+fn is_one_batch(changes: &[Change]) -> bool {
+    split_changes(changes).len() <= 1
 }

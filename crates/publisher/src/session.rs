@@ -22,6 +22,9 @@ use tokio::time::{sleep, timeout};
 use super::{PublishError, Result};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// The other origins are probed only once a probe has been unanswered for this long, or for as long
+/// as any before. Otherwise the probes of waiting commands would overload origins that are merely slow.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const FAILOVER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const FAILOVER_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(10))
@@ -127,6 +130,10 @@ impl Session {
         }
     }
 
+    pub(super) fn fork_at_same_origin(&self) -> Self {
+        self.fork_session(self.origin_index.load(Ordering::Relaxed))
+    }
+
     /// Returns a session for each other origin that promptly says that it stores uploads in a bucket.
     /// With local replication each origin receives every blob anyway.
     pub(super) async fn fork_upload_sessions(&self) -> Vec<Self> {
@@ -204,12 +211,13 @@ impl Session {
     /// A fixed timeout cannot tell a frozen origin from a long upload. An upload that delays probes
     /// raises the tolerance, and so does each failover, which may have discarded its progress.
     async fn wait_until_unresponsive(&self, probe: Probe, origin: &Endpoint) {
-        let mut longest_probe = Duration::ZERO;
+        let (mut longest_probe, mut delay) = (Duration::ZERO, PROBE_INTERVAL - PROBE_HEDGE_DELAY);
         while self.origins.len() > 1 {
-            sleep(PROBE_INTERVAL).await;
+            sleep(std::mem::replace(&mut delay, PROBE_INTERVAL)).await;
             let (start, failover_count) =
                 (Instant::now(), self.failover_count.load(Ordering::Relaxed));
             let other_reply = async {
+                sleep(PROBE_HEDGE_DELAY.max(longest_probe)).await;
                 // All probes can fail during an election.
                 let is_other = |index: usize| self.origins[index] != *origin;
                 while self.find_responsive_origin(probe, is_other).await.is_none() {
@@ -238,6 +246,25 @@ impl Session {
     {
         self.run_transfer_with_failover(|origin, _| attempt(origin))
             .await
+    }
+
+    /// Like [`Self::run_with_failover`], but after a failure it only chooses the origin for later requests.
+    pub(super) async fn run_once<'a, T, F>(
+        &'a self,
+        attempt: impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (attempt, has_run) = (&attempt, &AtomicBool::new(false));
+        let result = self.run_with_failover(|origin| async move {
+            match has_run.swap(true, Ordering::Relaxed) {
+                true => Ok(None),
+                false => attempt(origin).await.map(Some),
+            }
+        });
+        let error = rpc::Error::Transport("the origin failed or stopped responding".into());
+        result.await?.ok_or(error.into())
     }
 
     /// Like [`Self::run_with_failover`], but an attempt that records progress restarts the timeout.

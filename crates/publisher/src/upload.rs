@@ -145,7 +145,9 @@ fn compute_tree(blob: BlobRef, source: &SourceFile) -> anyhow::Result<BlobTree> 
     Ok(BlobTree::from_leaves(blob, leaves.concat()))
 }
 
-async fn join_local_task<T>(task: tokio::task::JoinHandle<anyhow::Result<T>>) -> Result<T> {
+pub(super) async fn join_local_task<T>(
+    task: tokio::task::JoinHandle<anyhow::Result<T>>,
+) -> Result<T> {
     let result = task.await.map_err(PublishError::from_local)?;
     result.map_err(PublishError::Local)
 }

@@ -159,6 +159,7 @@ impl Expirer {
         });
         let deadlines = (publications.chain(paths))
             .chain(state.get_blocks().get_next_expiry())
+            .chain(state.find_next_claim_expiry())
             .chain(plan_retention(&state, config, recorded).next_deadline);
         let deadline = deadlines.filter(|deadline| *deadline > recorded).min();
         let Some((deadline, reading)) = deadline.zip(replicator.read_elapsed_time()) else {

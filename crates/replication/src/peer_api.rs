@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
@@ -12,7 +13,7 @@ use splitkey_store::{BlobRef, Segment};
 
 use super::{clock::ClockReading, exchange::Availability};
 
-const fn declare_route(path: &'static str) -> Route {
+pub(super) const fn declare_route(path: &'static str) -> Route {
     Route {
         path,
         roles: &[Role::Origin],
@@ -43,6 +44,21 @@ pub(super) struct StoreBlobs;
 impl Rpc for StoreBlobs {
     const ROUTE: Route = declare_route("/origin/publishing/store");
     type Request = Vec<BlobRef>;
+    type Reply = Vec<BlobRef>;
+}
+
+/// Like [`StoreBlobs`], with the content of some of them. Release 0.4.0 lacks it.
+pub(super) struct PushBlobs;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Push {
+    pub blobs: Vec<BlobRef>,
+    pub contents: Vec<(BlobRef, Bytes)>,
+}
+
+impl Rpc for PushBlobs {
+    const ROUTE: Route = declare_route("/origin/publishing/push");
+    type Request = Push;
     type Reply = Vec<BlobRef>;
 }
 

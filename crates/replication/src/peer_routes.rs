@@ -13,7 +13,7 @@ impl Replicator {
     pub(super) fn create_peer_routes(&self) -> Routes {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
         let (examiner, loss_recorder, clock_reader) = (self.clone(), self.clone(), self.clone());
-        let (holder, hold_reader) = (self.clone(), self.clone());
+        let (holder, hold_reader, push_receiver) = (self.clone(), self.clone(), self.clone());
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_peer_pack(blobs)
         };
@@ -28,6 +28,9 @@ impl Replicator {
                     .disk_probe
                     .run_unless_stalled(storer.store_locally(blobs));
                 Ok(storing.await.map_err(RequestError::Storage)?)
+            })
+            .add_rpc(PushBlobs, async move |_, push| {
+                Ok((push_receiver.store_push(push).await).map_err(RequestError::Storage)?)
             })
             .add_rpc(ReportMissing, async move |_, generation| {
                 Ok(voter_check::report_missing(&reporter, generation).await)

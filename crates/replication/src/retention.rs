@@ -31,6 +31,8 @@ struct RemainingHistory<'a> {
     /// The listed versions that have not expired, oldest first.
     lifetimes: Vec<Lifetime>,
     expired_generations: Vec<u64>,
+    /// Of the versions that a command with a claim reads.
+    claimed_generations: Vec<u64>,
 }
 
 /// The time for which a version was current, in milliseconds.
@@ -164,7 +166,12 @@ pub(super) fn plan_retention(
                     (versions.get(index + 1)).map_or(now, |next| next.committed_at),
                 ),
             });
+        let claimed_generations = state.iter_claimed_generations().filter_map(|claimed| {
+            let end = versions.partition_point(|version| version.generation <= claimed);
+            Some(versions[..end].last()?.generation)
+        });
         histories.push(RemainingHistory {
+            claimed_generations: claimed_generations.collect(),
             archive,
             lifetimes: lifetimes.collect(),
             expired_generations,
@@ -173,6 +180,8 @@ pub(super) fn plan_retention(
     let limit = compute_version_limit(&histories, config);
     let expiries = histories.into_iter().filter_map(|mut history| {
         history.thin(limit, config, now);
+        (history.expired_generations)
+            .retain(|number| !history.claimed_generations.contains(number));
         (!history.expired_generations.is_empty()).then(|| HistoryExpiry {
             archive: history.archive.clone(),
             generations: history.expired_generations,

@@ -63,6 +63,7 @@ pub use self::{
     config::ConsensusConfig,
     errors::{ProposeError, Unavailable},
     handle::{BarrierHandle, BarrierSchedule},
+    read_groups::PreparedCommit,
     restart_check::fetch_awaited_origins,
     restore::{RestorePurpose, restore_catalog},
     storage::{BlobIndex, ReleasedBlobs, RetainedBlobs},

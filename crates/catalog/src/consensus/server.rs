@@ -112,7 +112,7 @@ impl Node {
                     send_reply(output, self.get_detailed_report()).await?
                 }
                 Request::AcknowledgeEntry(member, log_id) => {
-                    self.position.lock().acknowledge_entry(member, log_id);
+                    self.acknowledge_applied_entry(member, log_id).await;
                     send_reply(output, Ok(())).await?
                 }
                 Request::ProbeReadGroups => {

@@ -152,6 +152,11 @@ impl Footprint {
                 || (self.names_immutability && other.changes_immutability))
     }
 
+    /// Tells whether it has compared or changes any of `paths`.
+    pub fn touches(&self, paths: &SubtreeSet) -> bool {
+        self.changed.intersects(paths) || self.has_compared(paths)
+    }
+
     fn has_compared(&self, paths: &SubtreeSet) -> bool {
         let whole_prefix;
         let compared = match &self.prefix {

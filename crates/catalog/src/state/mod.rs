@@ -65,6 +65,7 @@ pub use records::{
         BlobLocation, BucketCommand, BucketState, BucketSummary, Namespace, ObjectId, ObjectName,
         StorePhase, StoredObject,
     },
+    claims::{ClaimCommand, MAX_CLAIM_SIZE},
     edge_roster::{DEFAULT_EDGE_WEIGHT, EDGE_WEIGHT_RANGE, EdgeRoster, Invitation, RosterCommand},
     history_usage::HistoryUsage,
     open_changes::{OpenChangeCommand, OpenChanges},
@@ -215,7 +216,10 @@ impl CatalogState {
                 });
             }
             Command::CommitWithLimits(request) => return self.commit_publication(request),
-            Command::Abort { id } => self.abort_publication(id),
+            Command::Abort { id } => {
+                self.record_abort(id);
+                self.abort_publication(id);
+            }
             Command::ExpireGenerations { oldest_retained } => {
                 self.expire_generations_before(oldest_retained)
             }
@@ -239,6 +243,7 @@ impl CatalogState {
     fn advance_time(&mut self, reading: TimeReading) {
         self.counter.advance(reading);
         self.expire_blocks();
+        self.expire_claims();
     }
 
     /// From now on, every request path counts as having held unknown content until `time`.

@@ -324,6 +324,7 @@ impl CatalogState {
         footprint: Footprint,
     ) {
         self.release_abandoned_publications(provenance);
+        self.release_claim(id.nonce);
         let publications = Arc::make_mut(&mut self.publications);
         publications.remove(&id);
         for other in publications.values_mut() {
@@ -358,7 +359,9 @@ impl CatalogState {
             return Err(Rejection::BatchMismatch { staged_count });
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
-        if self.has_conflict(id, &draft.footprint, Footprint::conflicts_with) {
+        if self.has_conflict(id, &draft.footprint, Footprint::conflicts_with)
+            || !self.list_blocking_claims(id).is_empty()
+        {
             return self.record_conflict(id, publication);
         }
         let archive_changes = std::mem::take(&mut draft.archive_changes);

@@ -18,8 +18,8 @@ use splitkey_catalog::{
 use splitkey_link::PeerIdentity;
 use tokio::{sync::Mutex, time::sleep};
 
-use super::{Replicator, Reply, RequestError};
-use crate::clock::read_time_bounds;
+use super::{Replicator, Reply, RequestError, admission::Admission};
+use crate::clock::{TimeBounds, read_time_bounds};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
@@ -27,9 +27,11 @@ const COMMIT_CONCURRENCY: usize = 8;
 /// because a wrong clock must not stop publishing.
 const MAX_COMMIT_DELAY_SECONDS: u64 = 2;
 
-/// Orders the commits that wait for the clock in catalog format 6. Each author has one position at a time.
 #[derive(Default)]
 pub(crate) struct CommitQueue {
+    pub(super) admission: Admission,
+    /// These locks order the commits that wait for the clock in catalog format 6. Each author has one position
+    /// at a time.
     author_locks: parking_lot::Mutex<HashMap<String, Arc<Mutex<()>>>>,
     commit_lock: Mutex<()>,
 }
@@ -41,6 +43,93 @@ impl CommitQueue {
             author_lock.lock_owned().await,
             self.commit_lock.lock().await,
         )
+    }
+}
+
+/// A reading of the voters' clocks, from which a commit takes its time and its latest date.
+pub(super) struct CommitBuilder {
+    time: TimeBounds,
+    started_at: Instant,
+    clocks_read_at: Instant,
+}
+
+impl CommitBuilder {
+    pub async fn read_clocks(replicator: &Replicator) -> Result<Self, RequestError> {
+        let started_at = Instant::now();
+        Ok(Self {
+            time: (read_time_bounds(replicator).await).map_err(RequestError::from_transient)?,
+            started_at,
+            clocks_read_at: Instant::now(),
+        })
+    }
+
+    /// In catalog format 6, durations count from this time, so it must not be too early.
+    fn get_commit_time(&self) -> u64 {
+        self.time.latest + self.started_at.elapsed().as_secs()
+    }
+
+    fn get_max_date(&self) -> u64 {
+        self.time.earliest + self.clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD
+    }
+
+    /// `state` has the publication, and precedes the count of its blobs' copies.
+    pub async fn build_request(
+        &self,
+        state: &CatalogState,
+        commit: Commit,
+        peer: Option<&PeerIdentity>,
+    ) -> CommitRequest {
+        let provenance = state.get_publication_provenance(commit.id);
+        let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
+        let granted_prefixes = peer
+            .and_then(PeerIdentity::get_prefixes)
+            .unwrap_or_default();
+        let granted_prefix = (granted_prefixes.iter().flat_map(CatalogPath::parse))
+            .filter(|granted| prefix.is_some_and(|prefix| granted.contains(prefix)))
+            .min();
+        let mut request = CommitRequest {
+            id: commit.id,
+            batch_count: commit.batch_count,
+            durability_epoch: state.get_durability_epoch(),
+            time: self.get_commit_time(),
+            description: sanitize_description(&commit.description),
+            limits: CommitLimits {
+                max_date: self.get_max_date(),
+                granted_prefix,
+                ..CommitLimits::default()
+            },
+        };
+        // A loss of history uses up the whole lead, so even a first change would have its date withheld.
+        // Concurrent commits share this wait.
+        if state.get_history_loss_date() > self.time.earliest
+            && state.get_format_version() >= FormatVersion::SEVENTH
+            && state.get_withheld_date().is_none()
+        {
+            self.wait_for_next_date(state, &mut request).await;
+        }
+        request
+    }
+
+    /// Waits for the clock, and raises the `max_date` of `request` past the latest date of `state`.
+    async fn wait_for_next_date(&self, state: &CatalogState, request: &mut CommitRequest) {
+        let next_date = state.get_latest_date() + 1;
+        let delay = next_date.saturating_sub(self.get_max_date());
+        sleep(Duration::from_secs(delay.min(MAX_COMMIT_DELAY_SECONDS))).await;
+        request.limits.max_date = self.get_max_date().max(next_date);
+    }
+}
+
+impl Replicator {
+    pub(super) fn create_commit_command(
+        &self,
+        peer: Option<&PeerIdentity>,
+        request: CommitRequest,
+    ) -> Command {
+        let command = Command::CommitWithLimits(request);
+        self.attach_time(match peer {
+            Some(peer) => self.0.catalog.attach_author(peer, command),
+            None => command,
+        })
     }
 }
 
@@ -65,7 +154,6 @@ pub(super) async fn commit_with_state(
     replication: impl Future<Output = ()>,
 ) -> Reply<Commit> {
     let (id, catalog) = (commit.id, &replicator.0.catalog);
-    let started_at = Instant::now();
     if let Some(outcome) = state.get_outcome(id) {
         return Ok(outcome?);
     }
@@ -87,41 +175,9 @@ pub(super) async fn commit_with_state(
             })
             .await
     };
-    let read_clocks = read_time_bounds(replicator).map(|time| Ok((time, Instant::now())));
-    let ((), (time, clocks_read_at), ()) =
-        tokio::try_join!(count_copies, read_clocks, replication.map(Ok))?;
-    let time = time.map_err(RequestError::from_transient)?;
-
-    // In catalog format 6, durations count from this time, so it must not be too early.
-    let get_commit_time = || time.latest + started_at.elapsed().as_secs();
-    let get_max_date = || time.earliest + clocks_read_at.elapsed().as_secs() + MAX_DATE_LEAD;
-    let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
-    let granted_prefixes = peer
-        .and_then(PeerIdentity::get_prefixes)
-        .unwrap_or_default();
-    let granted_prefix = (granted_prefixes.iter().flat_map(CatalogPath::parse))
-        .filter(|granted| prefix.is_some_and(|prefix| granted.contains(prefix)))
-        .min();
-    let mut request = CommitRequest {
-        id,
-        batch_count: commit.batch_count,
-        durability_epoch: state.get_durability_epoch(),
-        time: get_commit_time(),
-        description: sanitize_description(&commit.description),
-        limits: CommitLimits {
-            max_date: get_max_date(),
-            granted_prefix,
-            ..CommitLimits::default()
-        },
-    };
-    // A loss of history uses up the whole lead, so even a first change would have its date withheld.
-    // Concurrent commits share this wait.
-    if state.get_history_loss_date() > time.earliest
-        && state.get_format_version() >= FormatVersion::SEVENTH
-        && state.get_withheld_date().is_none()
-    {
-        wait_for_next_date(state, &mut request, get_max_date).await;
-    }
+    let read_clocks = CommitBuilder::read_clocks(replicator);
+    let ((), builder, ()) = tokio::try_join!(count_copies, read_clocks, replication.map(Ok))?;
+    let mut request = builder.build_request(state, commit, peer).await;
     if let Some(generation) =
         propose_commit(replicator, peer, request.clone(), view.voters_version).await?
     {
@@ -131,26 +187,16 @@ pub(super) async fn commit_with_state(
     let _locks = replicator.0.commit_queue.acquire_locks(author).await;
     loop {
         // Of the commits that have waited for one date, on any origin, only the first gets it.
-        wait_for_next_date(&*catalog.read_barrier().await?, &mut request, get_max_date).await;
-        request.time = get_commit_time();
+        builder
+            .wait_for_next_date(&*catalog.read_barrier().await?, &mut request)
+            .await;
+        request.time = builder.get_commit_time();
         if let Some(generation) =
             propose_commit(replicator, peer, request.clone(), view.voters_version).await?
         {
             return Ok(generation);
         }
     }
-}
-
-/// Waits for the clock, and raises the `max_date` of `request` past the latest date of `state`.
-async fn wait_for_next_date(
-    state: &CatalogState,
-    request: &mut CommitRequest,
-    get_max_date: impl Fn() -> u64,
-) {
-    let next_date = state.get_latest_date() + 1;
-    let delay = next_date.saturating_sub(get_max_date());
-    sleep(Duration::from_secs(delay.min(MAX_COMMIT_DELAY_SECONDS))).await;
-    request.limits.max_date = get_max_date().max(next_date);
 }
 
 /// Returns `None` if, in catalog format 6, the latest date has reached the request's `max_date`.
@@ -160,11 +206,12 @@ async fn propose_commit(
     request: CommitRequest,
     voters_version: u64,
 ) -> Result<Option<u64>, RequestError> {
-    let (catalog, command) = (&replicator.0.catalog, Command::CommitWithLimits(request));
-    let command = replicator.attach_time(match peer {
-        Some(peer) => catalog.attach_author(peer, command),
-        None => command,
-    });
+    let (catalog, queue) = (&replicator.0.catalog, &replicator.0.commit_queue);
+    let _permit = queue
+        .admission
+        .acquire_permit(peer.map_or("", |peer| &peer.name))
+        .await;
+    let command = replicator.create_commit_command(peer, request);
     match catalog.propose_for_voters(command, voters_version).await? {
         Err(Rejection::DateLimitReached) => Ok(None),
         // No verdict on the publication: the caller repeats the request.

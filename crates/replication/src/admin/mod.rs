@@ -1,9 +1,12 @@
 //! Handlers of the [publishing protocol](splitkey_admin_api::publishing).
 
+mod admission;
+mod claims;
 mod commit;
 mod publications;
 mod queries;
 mod recent_checks;
+mod small_publish;
 mod takedowns;
 mod transfers;
 
@@ -76,6 +79,7 @@ impl From<RequestError> for rpc::Rejection {
 type Reply<R> = Result<<R as Request>::Reply, RequestError>;
 
 /// A request's origin and its sender.
+#[derive(Clone)]
 struct Context {
     replicator: Replicator,
     peer: PeerIdentity,
@@ -183,6 +187,10 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         })
         .add_handler(publications::commit)
         .add_handler(publications::replicate_and_commit)
+        .add_handler(small_publish::publish_small)
+        .add_handler(small_publish::publish_forwarded)
+        .add_handler(claims::renew_claim)
+        .add_handler(claims::release_claim)
         .add_handler(publications::abandon)
         .add_handler(publications::abort)
         .routes

@@ -15,7 +15,9 @@ use splitkey_catalog::{
 };
 use splitkey_store::BlobRef;
 
-use super::{Context, MAX_REQUEST_TIMEOUT, Reply, RequestError, commit::commit_with_state};
+use super::{
+    Context, MAX_REQUEST_TIMEOUT, Reply, RequestError, admission::Permit, commit::commit_with_state,
+};
 use crate::clock::read_time_bounds;
 
 /// On a full disk a proposal fails after this time, instead of after the catalog's commit timeout.
@@ -27,7 +29,7 @@ const MAX_SMALL_BATCH_LENGTH: usize = 32;
 impl Context {
     /// This is the only check of a credential's prefixes. The catalog keeps a publication's changes
     /// within its prefix, and only its publisher knows the nonce with which later requests name it.
-    fn create_provenance(
+    pub(super) fn create_provenance(
         &self,
         prefix: Option<CatalogPath>,
         is_archive: bool,
@@ -74,7 +76,23 @@ impl Context {
         )))
     }
 
-    async fn propose(&self, command: Command) -> Result<u64, RequestError> {
+    pub(super) async fn admit_publication(&self) -> Result<Permit, Rejection> {
+        let admission = &self.replicator.0.commit_queue.admission;
+        admission.admit_publication(&self.peer.name).await
+    }
+
+    /// Returns a copy of the applied state after `command`, which is not proposed.
+    pub(super) async fn preview_command(
+        &self,
+        command: Command,
+    ) -> Result<CatalogState, Rejection> {
+        let mut state = CatalogState::clone(&self.replicator.get_applied_state());
+        (self.replicator)
+            .run_blocking(move |_| state.apply(command).map(|_| state))
+            .await
+    }
+
+    pub(super) async fn propose(&self, command: Command) -> Result<u64, RequestError> {
         let replicator = &self.replicator;
         let wait_for_full_disk = async {
             loop {
@@ -108,6 +126,30 @@ impl Context {
         }))
     }
 
+    pub(super) fn create_staged_begin(&self, request: &BeginStaged) -> Result<Command, Rejection> {
+        self.check_changes(&request.changes)?;
+        let stage = Command::Stage {
+            id: request.begin.id,
+            batch_index: 0,
+            changes: request.changes.clone(),
+        };
+        let commands = Box::new([self.create_begin(request.begin.clone())?, stage]);
+        Ok(Command::Extension(ExtensionCommand::BeginStaged(commands)))
+    }
+
+    pub(super) async fn check_space_for_begin(
+        &self,
+        request: &BeginStaged,
+    ) -> Result<(), RequestError> {
+        let is_small = request.changes.len() <= MAX_SMALL_BATCH_LENGTH;
+        if request.begin.is_archive && !(is_small && self.has_recent_space_check()) {
+            (self.replicator.0.catalog)
+                .check_reserved_log_space(adds_file(&request.changes))
+                .await?;
+        }
+        Ok(())
+    }
+
     fn check_changes(&self, changes: &[Change]) -> Result<(), Rejection> {
         check_batch(changes)?;
         if self.create_quota().is_some()
@@ -124,6 +166,15 @@ fn adds_file(changes: &[Change]) -> bool {
 }
 
 pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Reply<BeginScoped> {
+    let is_renewal = (context
+        .replicator
+        .get_applied_state()
+        .get_reserved_blobs(request.id))
+    .is_some();
+    let _permit = match is_renewal {
+        true => None,
+        false => Some(context.admit_publication().await?),
+    };
     if request.is_archive {
         (context.replicator.0.catalog.check_reserved_log_space(false)).await?;
     }
@@ -131,21 +182,14 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
 }
 
 pub(super) async fn begin_staged(context: Context, request: BeginStaged) -> Reply<BeginStaged> {
-    let BeginStaged { begin, changes } = request;
-    context.check_changes(&changes)?;
-    let is_small = changes.len() <= MAX_SMALL_BATCH_LENGTH;
-    if begin.is_archive && !(is_small && context.has_recent_space_check()) {
-        (context.replicator.0.catalog)
-            .check_reserved_log_space(adds_file(&changes))
-            .await?;
-    }
-    let stage = Command::Stage {
-        id: begin.id,
-        batch_index: 0,
-        changes,
-    };
-    let commands = Box::new([context.create_begin(begin)?, stage]);
-    (context.propose(Command::Extension(ExtensionCommand::BeginStaged(commands)))).await
+    context
+        .wait_for_claims(request.begin.id, &context.create_staged_begin(&request)?)
+        .await;
+    let _permit = context.admit_publication().await?;
+    context.check_space_for_begin(&request).await?;
+    context
+        .propose(context.create_staged_begin(&request)?)
+        .await
 }
 
 /// Bounds the time for which responses wait while every origin applies `changes`.

@@ -83,12 +83,13 @@ impl Context {
     }
 
     /// Renews an old check of the logs' space while the publisher compares its source.
-    pub(super) fn start_space_check(self) {
+    pub(super) fn start_space_check(&self) {
         if !is_recent(
             &self.replicator.0.recent_checks.space_check_time,
             SPACE_CHECK_LIFETIME / 2,
         ) {
-            tokio::spawn(async move { self.check_space_for_additions().await });
+            let context = self.clone();
+            tokio::spawn(async move { context.check_space_for_additions().await });
         }
     }
 

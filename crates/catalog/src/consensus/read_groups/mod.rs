@@ -15,7 +15,7 @@ use futures::future::{join_all, select_ok};
 use splitkey_link::rpc::RequestId;
 use tokio::time::{Instant, timeout};
 
-pub use self::open_changes::ChangeTracker;
+pub use self::open_changes::{ChangeTracker, PreparedCommit};
 use self::plan::{Candidate, plan_layout};
 use super::{
     errors::ProposeError,
@@ -26,7 +26,7 @@ use super::{
     node::{Node, Raft},
     storage::Applied,
     transport::retry_until,
-    types::{NodeId, Proposal, RaftMetrics, get_newest_members},
+    types::{LogId, NodeId, Proposal, RaftMetrics, get_newest_members},
 };
 use crate::state::{Command, FormatVersion, GroupLayout, GroupMember, ReadGroupCommand};
 
@@ -79,6 +79,21 @@ fn describe_silent_groups(layout: &GroupLayout, regions: &Regions) -> String {
 }
 
 impl Node {
+    /// Answers [`Request::AcknowledgeEntry`]. The group's barriers then wait for `log_id`, so a member that
+    /// lags first applies it: that delays the change, and not its readers.
+    pub async fn acknowledge_applied_entry(&self, member: NodeId, log_id: Option<LogId>) {
+        if self.get_position().node_id == member {
+            let mut states = self.storage.state.subscribe_applied();
+            let wait_for_entry = async {
+                let _ = states
+                    .wait_for(|applied| applied.progress.log_id >= log_id)
+                    .await;
+            };
+            let _ = timeout(self.transport.request_timeout / 4, wait_for_entry).await;
+        }
+        self.position.lock().acknowledge_entry(member, log_id);
+    }
+
     /// Returns whether one of `members`, or the successor of one, has acknowledged `applied`.
     async fn request_acknowledgement(&self, members: &[GroupMember], applied: &Applied) -> bool {
         let log_id = applied.progress.log_id;
@@ -245,10 +260,10 @@ impl Node {
     ) -> LeaderReply {
         let paths = (self.storage.state.get_applied().catalog).list_changed_paths(&command);
         match paths {
-            Some(paths) => (self
-                .commit_open_change(raft, command, paths, voters_version)
-                .await)
-                .unwrap_or_else(PrepareError::into_reply),
+            Some(paths) => match self.open_change(raft, paths).await {
+                Ok(change) => change.commit(raft, command, voters_version).await,
+                Err(error) => error.into_reply(),
+            },
             None => {
                 self.commit_change(raft, Exemption::None, voters_version, || command)
                     .await

@@ -4,17 +4,22 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::{
+    sync::{OnceCell, oneshot},
+    task::JoinHandle,
+};
 
 use super::{PrepareError, Regions, describe_silent_groups};
 use crate::{
     consensus::{
+        catalog::Catalog,
+        errors::ProposeError,
         leader::{LeaderReply, write_proposal},
         node::{Node, Raft},
         storage::Applied,
         types::Proposal,
     },
-    state::{Command, OpenChangeCommand, SubtreeSet},
+    state::{Command, OpenChangeCommand, Outcome, SubtreeSet},
 };
 
 /// An acknowledgement stops a group's barriers until its members have applied the entry. Raft's notice of the
@@ -36,12 +41,90 @@ struct Round {
     silent_regions: OnceCell<Regions>,
 }
 
-struct Ownership<'a> {
+/// An open change that a task of this origin will close.
+pub(super) struct OwnedChange<'a> {
     tracker: &'a ChangeTracker,
     number: u64,
 }
 
-impl Drop for Ownership<'_> {
+impl OwnedChange<'_> {
+    pub async fn commit(
+        self,
+        raft: &Raft,
+        command: Command,
+        voters_version: Option<u64>,
+    ) -> LeaderReply {
+        let commit = OpenChangeCommand::Commit(self.number, command.into());
+        write_proposal(raft, Proposal::new(&commit.into(), voters_version)).await
+    }
+}
+
+/// A commit whose `Prepare` runs before its command is known. Dropping it aborts that change.
+pub struct PreparedCommit {
+    catalog: Catalog,
+    /// Takes the command and the version of the voters.
+    command_sender: oneshot::Sender<(Command, u64)>,
+    task: JoinHandle<LeaderReply>,
+}
+
+impl Catalog {
+    /// If this origin leads, has the read groups acknowledge a change of `paths` in the background.
+    /// `None` stands for a change of any response, which is prepared only at its commit.
+    pub fn prepare_commit(&self, paths: Option<SubtreeSet>) -> PreparedCommit {
+        let (node, (command_sender, command)) = (self.node.clone(), oneshot::channel());
+        let task = self.runtime.spawn(async move {
+            let applied = node.storage.state.get_applied();
+            let paths = paths.filter(|_| !applied.catalog.get_read_groups().is_empty());
+            drop(applied);
+            let Some((paths, (raft, _))) = paths.zip(node.get_leadership()) else {
+                return LeaderReply::NotLeader;
+            };
+            let change = match node.open_change(&raft, paths).await {
+                Ok(change) => change,
+                Err(error) => return error.into_reply(),
+            };
+            match command
+                .await
+                .ok()
+                .filter(|_| node.check_not_replaced().is_ok())
+            {
+                Some((command, version)) => change.commit(&raft, command, Some(version)).await,
+                None => {
+                    let abort = OpenChangeCommand::Abort(vec![change.number]);
+                    let _ = node.write_group_command(&raft, abort).await;
+                    LeaderReply::NotLeader
+                }
+            }
+        });
+        PreparedCommit {
+            catalog: self.clone(),
+            command_sender,
+            task,
+        }
+    }
+}
+
+impl PreparedCommit {
+    /// Like [`Catalog::propose_for_voters`], which it calls if the `Prepare` is of no use.
+    pub async fn commit(
+        self,
+        command: Command,
+        voters_version: u64,
+    ) -> Result<Outcome, ProposeError> {
+        let _ = self.command_sender.send((command.clone(), voters_version));
+        match (self.task.await).map_err(|error| ProposeError::Unknown(error.to_string()))? {
+            LeaderReply::Finished(Ok(Some(outcome))) => Ok(outcome),
+            LeaderReply::Finished(Err(error)) => Err(error),
+            LeaderReply::Finished(Ok(None)) | LeaderReply::NotLeader => {
+                self.catalog
+                    .propose_for_voters(command, voters_version)
+                    .await
+            }
+        }
+    }
+}
+
+impl Drop for OwnedChange<'_> {
     fn drop(&mut self) {
         self.tracker.owned_numbers.lock().remove(&self.number);
     }
@@ -70,20 +153,18 @@ impl Node {
         round.has_change(number).then_some(round)
     }
 
-    /// Commits `command`, which changes at most `paths`.
-    pub(super) async fn commit_open_change(
+    /// Returns a change of at most `paths` that every group has acknowledged.
+    pub(super) async fn open_change(
         &self,
         raft: &Raft,
-        command: Command,
         paths: SubtreeSet,
-        voters_version: Option<u64>,
-    ) -> Result<LeaderReply, PrepareError> {
+    ) -> Result<OwnedChange<'_>, PrepareError> {
         self.check_silent_groups(|_| true).await?;
         let prepare = OpenChangeCommand::Prepare(paths.into());
         let number = self.write_group_command(raft, prepare).await?;
         let tracker = &self.change_tracker;
         tracker.owned_numbers.lock().insert(number);
-        let _ownership = Ownership { tracker, number };
+        let change = OwnedChange { tracker, number };
         let round = self.join_round(number).ok_or(PrepareError::NotLeader)?;
         let silent = (round.silent_regions)
             .get_or_init(async || {
@@ -100,8 +181,7 @@ impl Node {
                 layout, silent,
             )));
         }
-        let commit = OpenChangeCommand::Commit(number, command.into());
-        Ok(write_proposal(raft, Proposal::new(&commit.into(), voters_version)).await)
+        Ok(change)
     }
 
     /// Closes the changes of earlier leaders, of cancelled tasks and of commits that the log has skipped.

@@ -4,8 +4,10 @@
 //! them, a field in [`Records`], and variants at the end of [`ExtensionCommand`]. The snapshot and
 //! the upgrade gate then cover it. A field has its default value in a migrated catalog.
 
+mod aborted_publications;
 mod authorization;
 pub mod bucket;
+pub mod claims;
 pub mod clients;
 mod cluster_identity;
 pub mod commit_log;
@@ -35,8 +37,8 @@ use splitkey_link::{ClusterIdentity, Placement};
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogState, Command, HistoryUsage, OrderedCommand, Outcome, ReadGroupCommand, ReadGroups,
-    SettingsUpdate,
+    CatalogState, Command, HistoryUsage, OrderedCommand, Outcome, PublicationId, ReadGroupCommand,
+    ReadGroups, SettingsUpdate,
 };
 
 /// Each field must be cheap to clone.
@@ -72,6 +74,8 @@ pub(super) struct Records {
     pub skipped_generations: Arc<Vec<Range<u64>>>,
     pub confirmations: confirmations::Confirmations,
     pub commit_log: Arc<commit_log::CommitLog>,
+    pub aborted_publications: aborted_publications::AbortedPublications,
+    pub claims: claims::Claims,
     pub withdrawals: private_paths::Withdrawals,
     /// By author.
     pub history_usage: Arc<BTreeMap<String, HistoryUsage>>,
@@ -112,6 +116,9 @@ pub enum ExtensionCommand {
     OpenChanges(open_changes::OpenChangeCommand),
     /// Opens a publication and, if that succeeds, stages its first batch.
     BeginStaged(Box<[Command; 2]>),
+    /// See [`Command::require_unaborted`].
+    UnlessAborted(PublicationId, Box<Command>),
+    Claim(claims::ClaimCommand),
 }
 
 impl ExtensionCommand {
@@ -123,6 +130,7 @@ impl ExtensionCommand {
             | Self::PinPlacement(..)
             | Self::Roster(_)
             | Self::Bucket(_)
+            | Self::Claim(_)
             | Self::SetClusterIdentity(_)
             | Self::RecordStoredBlobs { .. }
             | Self::RecordRepeatedUploads(_) => false,
@@ -132,7 +140,9 @@ impl ExtensionCommand {
             Self::OpenChanges(_) => false,
             Self::BeginStaged(commands) => commands.iter().any(Command::needs_prepare),
             Self::SetClientRules(_) => true,
-            Self::Authorized { command, .. } => command.needs_prepare(),
+            Self::Authorized { command, .. } | Self::UnlessAborted(_, command) => {
+                command.needs_prepare()
+            }
             Self::Ordered(ordered) => {
                 (ordered.command.as_deref()).is_some_and(Command::needs_prepare)
             }
@@ -170,6 +180,8 @@ impl CatalogState {
                 let [begin, stage] = *commands;
                 self.apply(begin).and_then(|_| self.apply(stage))
             }
+            ExtensionCommand::UnlessAborted(id, command) => self.apply_unless_aborted(id, *command),
+            ExtensionCommand::Claim(command) => self.apply_claim_command(command),
             ExtensionCommand::OpenChanges(command) => self.apply_open_change_command(command),
             ExtensionCommand::ReadGroups(command) => self.apply_read_group_command(command),
             ExtensionCommand::UpdateSiteSettings(update) => self.update_site_settings(update),

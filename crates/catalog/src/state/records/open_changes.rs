@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use super::ExtensionCommand;
-use crate::state::{CatalogState, Command, FormatVersion, Outcome, Rejection, SubtreeSet};
+use crate::state::{
+    CatalogState, Command, FormatVersion, Outcome, PublicationId, Rejection, SubtreeSet,
+};
 
 /// Bytes of one open change's paths. Past this, their parents stand for them.
 const MAX_PATH_SIZE: usize = 16 << 10;
@@ -76,15 +78,27 @@ impl CatalogState {
         let id = match command {
             _ if self.get_format_version() < FormatVersion::SEVENTH => return None,
             Command::Timed(_, command)
-            | Command::Extension(ExtensionCommand::Authorized { command, .. }) => {
+            | Command::Extension(
+                ExtensionCommand::Authorized { command, .. }
+                | ExtensionCommand::UnlessAborted(_, command),
+            ) => {
                 return self.list_changed_paths(command);
             }
             Command::Commit { id, .. } => id,
             Command::CommitWithLimits(request) => &request.id,
             _ => return None,
         };
-        // Without a draft, the command only returns an outcome.
-        let Some(draft) = self.publications.get(id).and_then(|own| own.draft.as_ref()) else {
+        self.list_draft_paths(*id)
+    }
+
+    /// Like [`Self::list_changed_paths`], for the commit of publication `id`.
+    pub fn list_draft_paths(&self, id: PublicationId) -> Option<SubtreeSet> {
+        // Without a draft, the commit only returns an outcome.
+        let Some(draft) = self
+            .publications
+            .get(&id)
+            .and_then(|own| own.draft.as_ref())
+        else {
             return Some(SubtreeSet::default());
         };
         draft.footprint.prefix.as_ref()?;

@@ -11,6 +11,7 @@ use super::*;
 
 mod archives;
 mod bucket;
+mod claims;
 mod commits;
 mod conflicts;
 mod dates;
