@@ -1,9 +1,9 @@
-//! Takes open connections off origins that are slow or overloaded, while others are not.
+//! Takes open connections off origins that are slow, overloaded or distant, while others are not.
 //!
 //! Only its origin can end a connection cleanly, so the edge asks it to, and the client's next
 //! connection is placed anew. Downloads move instead (takeover.rs).
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use splitkey_link::frame::{EdgeFrame, OriginLoad};
@@ -12,10 +12,16 @@ use super::Engine;
 use crate::metrics;
 use crate::relay::{
     ClientSocket, ContentSource, connection::Phase, link::Link, selection::is_equally_near,
+    window::TARGET_UTILIZATION,
 };
 
 /// The part of an overloaded origin's connections that is drained in a second.
 const OVERLOAD_DRAIN_RATIO: f64 = 0.25;
+/// The part of a distant origin's connections that returns to a nearer one in a second. At this pace, that
+/// origin reports the added load before it is overloaded.
+const RETURN_DRAIN_RATIO: f64 = 0.1;
+/// A smaller difference of the round trips is not worth a new connection.
+const MIN_RETURN_GAIN: Duration = Duration::from_millis(30);
 
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
     /// Advances the trial that is due, if any.
@@ -84,6 +90,22 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             })
     }
 
+    /// Whether a much nearer origin than that of `link` is healthy and lightly loaded, as after its recovery.
+    fn has_nearer_origin(&self, link: &Link) -> bool {
+        let get_distances = |link: &Link| {
+            let round_trip = link.candidate.origin.round_trip.get_estimate();
+            round_trip.zip(link.candidate.get_latency())
+        };
+        self.iter_spare_links().any(|other| {
+            let origin = &other.candidate;
+            origin.evidence.verdict.is_none()
+                && origin.get_utilization().unwrap_or_default() < TARGET_UTILIZATION
+                && (get_distances(link).zip(get_distances(other))).is_some_and(|(own, other)| {
+                    own.0 >= other.0 + MIN_RETURN_GAIN && !is_equally_near(own.1, other.1)
+                })
+        })
+    }
+
     fn get_drain_ratio(&self, link: &Link) -> Option<f64> {
         let origin = &link.candidate;
         if !(origin.load.is_extended && link.has_connections && link.is_accepting()) {
@@ -99,6 +121,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         };
         (origin.load.share < OriginLoad::FULL_SHARE && self.iter_spare_links().any(has_room))
             .then_some(OVERLOAD_DRAIN_RATIO)
+            .or_else(|| self.has_nearer_origin(link).then_some(RETURN_DRAIN_RATIO))
     }
 
     /// Returns the links that would take a drained client's next connection.
