@@ -145,6 +145,7 @@ seen once) and T (faults of the tests).
 - [Baseline](baseline.md)
 - [Emulating a wide-area network on one machine](wide-area-benchmark.md)
 - [Scale test](scale-test.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Release day at its real rate](release-day.md)
 - [One saturated worker: the figures of commit 0bbc685](one-worker-figures.md)
 - [Figures of release 0.2.0](release-0.2.0-figures.md)
