@@ -196,7 +196,9 @@ fn damaged_page_is_an_error_until_it_is_repaired() {
         store.recheck_unreadable_pages(),
     );
     assert_eq!(hashes.len(), 1);
-    store.repair_pages(export.find_records(&hashes)).unwrap();
+    store
+        .repair_pages(export.find_records(&hashes, Vec::new()))
+        .unwrap();
     assert!(!store.has_unreadable_pages());
     assert_eq!(
         list_items(&reopen_map(directory.path(), &manifest).1),

@@ -86,15 +86,16 @@ impl Export {
         &self.manifest
     }
 
-    /// Returns the records of the first few `hashes` of which one of the value's stores has an intact copy.
-    /// Blocks.
-    pub fn find_records(&self, hashes: &[PageHash]) -> Vec<Bytes> {
-        take_reply(
-            hashes
-                .iter()
-                .filter_map(|hash| self.find_record(*hash).map(Ok)),
-        )
-        .unwrap_or_default()
+    /// Returns the records of the first few `hashes` of which one of the value's stores, or of
+    /// `other_stores`, has an intact copy. Blocks.
+    pub fn find_records(
+        mut self,
+        hashes: &[PageHash],
+        other_stores: Vec<Arc<PageStore>>,
+    ) -> Vec<Bytes> {
+        self.stores.extend(other_stores);
+        let records = hashes.iter().filter_map(|hash| self.find_record(*hash));
+        take_reply(records.map(Ok)).unwrap_or_default()
     }
 
     fn find_record(&self, hash: PageHash) -> Option<Bytes> {

@@ -247,7 +247,9 @@ impl Node {
     pub(super) async fn find_pages(&self, hashes: Vec<PageHash>) -> anyhow::Result<Vec<Bytes>> {
         let stored = self.storage.state.get_applied().catalog.to_stored_state();
         let export = run_blocking(move || Export::new(stored)).await?;
-        Ok(run_blocking(move || export.find_records(&hashes)).await)
+        // The applied state may share no page with the snapshot that the requester is installing.
+        let stores = self.storage.state.pages.list_open();
+        Ok(run_blocking(move || export.find_records(&hashes, stores)).await)
     }
 
     /// For when the peers have gone past the state that this origin cannot read.
