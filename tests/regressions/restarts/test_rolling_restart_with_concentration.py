@@ -90,6 +90,8 @@ def isolate_origin(cluster, origin, checker):
     version = checker.confirmed_version
     require_condition(wait_until(lambda: checker.confirmed_version > version + 3, 90), "no publish is confirmed")
     time.sleep(2)
+    # Moves are spread over 4 s, and this origin may have no download.
+    wait_until(lambda: cluster.sum_metrics(cluster.edges[0], "failover_moves"), 8)
     subprocess.run(["nft", "delete", "table", "inet", "isolation"], check=True)
     cluster.wait_until_ready(origin)
 
