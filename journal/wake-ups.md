@@ -4,7 +4,7 @@
 
 At light load, three origins cost as much as nginx on small files. [Earlier work](fixed-costs.md) blamed wake-ups and cold caches. This entry counts them.
 
-All figures are from a shared guest with Zen 5 CPUs, whose other 22 CPUs had a load average of 100 to 400. Builds have no link-time optimization.
+Unless stated otherwise, figures are from a shared guest with Zen 5 CPUs, whose other 22 CPUs had a load average of 100 to 400. Builds have no link-time optimization.
 Consecutive runs of one build differ by 15%, so variants ran at the same time. On the same 10 CPUs, their ratio repeats within about 1%; on separate CPUs, only within 5%.
 
 ## What wakes an origin
@@ -69,6 +69,27 @@ it is empty: otherwise someone on the path could collect replies in advance. The
 
 The marker is not authenticated, so the next key depends on the plaintext length before it.
 
+### No ping after a closed connection
+
+An edge pings 100 ms after a request. In a large fleet most links are quiet, so nearly every session ended with a wake-up for that ping. The origin's Close now cancels it, if no other connection
+has sent a request. With 24 edges and 402 sessions in 8 s, pongs in a write of their own fell from 397 to 216, and all reads and writes by 5%. The CPU time is within the noise: development builds
+took 1,610, 1,739 and 1,469 µs per request before, and 1,602, 1,751 and 1,457 after. Sending the ping early, with the deferred Close, would miss an origin that fails during a wide-area barrier.
+
+## Result
+
+Barrier frames and sealed records together (commit 5e2315cc against its parent), in the real profile on an idle guest with 32 Zen 3 CPUs. Three alternating rounds with different seeds:
+`bench-deployed small-files packages --dedicated --threads 16 --duration 4s --scale 0.2`.
+
+| Traffic | Origins' µs per request: before | After | Origins to nginx | Edges to nginx: before | After |
+|---|---|---|---|---|---|
+| `small-files`, light | 384, 363, 348 | 333, 337, 323 | 1.14, 1.05, 1.11 | 1.15, 1.20, 1.26 | 1.40, 1.29, 1.35 |
+| `small-files`, heavy | 174, 163, 153 | 162, 156, 144 | 1.88, 1.81, 2.00 | 2.08, 1.96, 2.07 | 2.18, 2.10, 2.27 |
+| `packages`, light | 384, 608, 462 | 365, 606, 442 | 1.21, 1.68, 1.42 | 1.39, 1.59, 1.50 | 1.46, 1.62, 1.50 |
+| `packages`, heavy | 309, 300, 261 | 300, 296, 242 | 1.85, 2.10, 1.96 | 1.67, 1.74, 1.77 | 1.70, 1.78, 1.78 |
+
+The ranges of p50 and p99 overlap in every row. At 4,000 requests a second, eight origins took 216, 237 and 227 µs and three took 176, 181 and 187: 1.23 times (1.21-1.31).
+The earlier 1.38 is from phases of the same length but another run, so the difference is not this change's alone. `images`, `long-tail`, cold caches and 32 origins were not run.
+
 ## Not kept
 
 | Option | Result |
@@ -96,5 +117,5 @@ The marker is not authenticated, so the next key depends on the plaintext length
 - **An idle origin** takes 11.4 millicores among 8 and 11.3 among 32: control threads 5.4, consensus 4.1, the rest 1.9. No item has more than 0.7, apart from Raft's heartbeats with about 2.5 in all.
   On `packages` at 500 requests a second, three of them are 65 of 446 µs per request. Next: slower heartbeats for learners, which openraft lacks (2 millicores each), and the periodic tasks in one tokio task (under 1).
 - **A publish** of the benchmark costs each origin about 30 to 40 ms. Page faults have a fifth of that, file system calls a seventh, and the rest is flat.
-- **Eight origins** took 293 µs per request at 4,000 a second and three took 222, in one run with barrier frames. Of the 71 µs, the second responder has 12, the relay threads 28, consensus 17 and control 12.
+- **Eight origins** on the shared guest took 293 µs per request at 4,000 a second and three took 222, in one run with barrier frames. Of the 71 µs, the second responder has 12, the relay threads 28, consensus 17 and control 12.
   The requester may wake once for each reply; waiting only for the later one is the next step.

@@ -95,6 +95,8 @@ pub(super) struct Link {
     pub has_successor: bool,
     /// Whether a request was sent after the latest ping.
     has_unconfirmed_data: bool,
+    /// The connection of all those requests, if they have only one.
+    sole_unconfirmed_id: Option<ConnectionId>,
     probe: Probe,
     /// Value and send time of the latest ping.
     last_ping: (u64, Instant),
@@ -128,6 +130,7 @@ impl Link {
             is_retired: false,
             has_successor: false,
             has_unconfirmed_data: false,
+            sole_unconfirmed_id: None,
             probe: Probe::ScheduledAt(now),
             last_ping: (
                 RELEASE_PING_FLAGS | PACKING_PING_FLAG | OPEN_DESCRIPTOR_PING_FLAG,
@@ -230,6 +233,8 @@ impl Link {
         {
             self.push_ping(now);
         }
+        let is_sole = !self.has_unconfirmed_data || self.sole_unconfirmed_id == Some(id);
+        self.sole_unconfirmed_id = is_sole.then_some(id);
         (self.has_unconfirmed_data, self.has_connections) = (true, true);
         if let Probe::ScheduledAt(time) = &mut self.probe {
             *time = (*time).min(now + ACTIVE_PING_DELAY);
@@ -271,6 +276,19 @@ impl Link {
             }
         }
         (self.liveness, self.input_time) = (Liveness::Responsive, now);
+        self.schedule_probe(now);
+    }
+
+    /// No client waits for a connection that the origin has closed. On a quiet link, this saves the
+    /// origin a wake-up for a ping after each connection.
+    pub fn handle_close(&mut self, id: ConnectionId, now: Instant) {
+        if self.has_unconfirmed_data && self.sole_unconfirmed_id == Some(id) {
+            self.has_unconfirmed_data = false;
+            self.schedule_probe(now);
+        }
+    }
+
+    fn schedule_probe(&mut self, now: Instant) {
         self.probe = Probe::ScheduledAt(if self.has_unconfirmed_data {
             now + ACTIVE_PING_DELAY
         } else if self.has_connections {
@@ -369,5 +387,34 @@ impl Link {
         self.last_ping = ((self.last_ping.0 + 1) & !PADDING_PING_FLAG | flag, now);
         self.silence_start_time.get_or_insert(now);
         self.send(LINK_ID, EdgeFrame::Ping(self.last_ping.0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay of the next ping after requests of `request_ids` and a `Close` of `closed_id`.
+    fn measure_ping_delay(request_ids: &[ConnectionId], closed_id: ConnectionId) -> Duration {
+        let now = Instant::now();
+        let mut link = Link::new(now);
+        for &id in request_ids {
+            link.send_request(id, EdgeFrame::ClientData(b"GET"), now);
+        }
+        link.handle_input(now);
+        link.handle_close(closed_id, now);
+        link.get_deadline(&RelayConfig::default()) - now
+    }
+
+    #[test]
+    fn ping_follows_a_request_unless_the_origin_has_closed_its_connection() {
+        assert_eq!(measure_ping_delay(&[1, 1], 1), USED_PING_DELAY);
+        for (request_ids, closed_id) in [(&[1][..], 2), (&[1, 2], 1), (&[1, 2], 2), (&[1, 2, 1], 1)]
+        {
+            assert_eq!(
+                measure_ping_delay(request_ids, closed_id),
+                ACTIVE_PING_DELAY
+            );
+        }
     }
 }

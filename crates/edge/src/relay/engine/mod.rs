@@ -178,6 +178,9 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     plaintext: decoder.decode_literal(packed, &mut output)?,
                 };
             }
+            if let OriginFrame::Close(_) = frame {
+                self.links[link_index].handle_close(id, now);
+            }
             self.handle_frame(link_index, id, frame, now)?;
         }
         self.literal_buffer = Some(output);
