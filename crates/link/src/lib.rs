@@ -29,6 +29,7 @@ mod rate;
 mod relay_stream;
 mod release;
 mod resolver;
+mod retransmission;
 pub mod revocation;
 pub mod rpc;
 mod sealed_records;

@@ -4,10 +4,12 @@ use std::{
     io::{self, BufRead, ErrorKind, Write},
     net::TcpStream,
     os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd},
+    sync::Arc,
 };
 
 use bytes::BytesMut;
 use socket2::SockRef;
+use tokio::runtime::Handle;
 
 use crate::{
     ClientStream, MessageCipher, ServerStream, Side,
@@ -24,7 +26,8 @@ const MAX_IDLE_CAPACITY: usize = 4096;
 
 /// A non-blocking socket and its established TLS session. Any error ends the link.
 pub struct RelayStream {
-    socket: TcpStream,
+    /// The task that limits its backoff has a weak reference.
+    socket: Arc<TcpStream>,
     session: rustls::Connection,
     /// The plaintext that the session has received and sent. Each direction's later key depends on it,
     /// so that TLS records before the marker cannot be dropped unnoticed.
@@ -60,7 +63,7 @@ impl RelayStream {
         SockRef::from(&socket).set_tcp_user_timeout(Some(3 * LINK_OUTAGE_TIMEOUT))?;
         session.set_buffer_limit(None);
         Ok(Self {
-            socket,
+            socket: Arc::new(socket),
             session,
             tls_input_length: 0,
             tls_output_length: 0,
@@ -92,9 +95,16 @@ impl RelayStream {
         Ok(MessageCipher::new(key.map_err(io::Error::other)?, side))
     }
 
+    /// Makes the link resume within seconds of an outage's end, if its peer does the same.
+    pub fn spawn_backoff_limiter(&self, runtime: &Handle) {
+        runtime.spawn(crate::retransmission::limit_backoff(Arc::downgrade(
+            &self.socket,
+        )));
+    }
+
     /// Returns the socket for the messages of [`Self::export_cipher`], while the peer is trusted.
     pub fn get_socket(&mut self) -> io::Result<&TcpStream> {
-        self.check_trust().map(|()| &self.socket)
+        self.check_trust().map(|()| &*self.socket)
     }
 
     /// Asks the origin for sealed records, before any other frame. Release 0.4.0 only sends a `Pong`.
@@ -126,7 +136,7 @@ impl RelayStream {
     /// the handshake may have left plaintext in the session.
     pub fn receive(&mut self, scratch: &mut [u8], input: &mut BytesMut) -> io::Result<bool> {
         self.check_trust()?;
-        let length = match io::Read::read(&mut self.socket, scratch) {
+        let length = match io::Read::read(&mut &*self.socket, scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             result => result?,
@@ -195,7 +205,7 @@ impl RelayStream {
     pub fn flush(&mut self) -> io::Result<bool> {
         self.take_tls_output()?;
         while self.unsent_length() > 0 {
-            match self.socket.write(&self.output[self.sent_length..]) {
+            match (&*self.socket).write(&self.output[self.sent_length..]) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     if self.sent_length >= self.unsent_length() {
                         self.output.drain(..std::mem::take(&mut self.sent_length));

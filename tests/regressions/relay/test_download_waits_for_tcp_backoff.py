@@ -17,7 +17,7 @@ from regressions.support.cluster import KIB, MIB, Cluster, create_content
 from regressions.support.record_client import RecordClient
 
 
-@pytest.mark.bug("H21", xfail=True, strict=False)
+@pytest.mark.bug("H21")
 def test_download_waits_for_tcp_backoff():
     read_times = []
 

@@ -108,6 +108,7 @@ impl Shard {
         permit: OwnedSemaphorePermit,
         now: Instant,
     ) {
+        stream.spawn_backoff_limiter(&self.runtime);
         let index = self.engine.add_link(identity, now);
         let socket = Socket {
             stream,
