@@ -26,7 +26,7 @@ const PEAK_DECAY_TIME: Duration = Duration::from_mins(10);
 /// which exceeds the time in which they first load an image into memory.
 const MIN_BUSY_SECONDS: f64 = 5.0;
 /// Replaces it for [`AVERAGING_TIME`] after tags were late, which disproves the nominal rate.
-const MIN_LATE_BUSY_SECONDS: f64 = 0.5;
+const MIN_LATE_BUSY_SECONDS: f64 = 0.1;
 
 /// Returns the time that a MAC takes, relative to HMAC-SHA1.
 pub(super) fn get_cost(algorithm: MacAlgorithm) -> u64 {
@@ -152,25 +152,26 @@ impl CapacityMeter {
         self.sample_busy_time += duration.min(SAMPLE_INTERVAL);
     }
 
+    /// Includes the sample in progress.
     pub fn measure_capacity(&mut self, now: Instant) -> Capacity {
         let elapsed = now - *self.sample_start_time.get_or_insert(now);
+        let decay = (-elapsed.div_duration_f64(AVERAGING_TIME)).exp();
+        // Each of the two queues has `thread_count` threads, which share as many cores.
+        let busy_time = self.sample_busy_time.div_f64(self.thread_count);
+        let busy_seconds = self.total_busy_seconds * decay + busy_time.min(elapsed).as_secs_f64();
+        let length = self.total_length * decay + self.sample_length as f64;
         if elapsed >= SAMPLE_INTERVAL {
             self.sample_start_time = Some(now);
-            let decay = (-elapsed.div_duration_f64(AVERAGING_TIME)).exp();
-            // Each of the two queues has `thread_count` threads, which share as many cores.
-            let busy_time = std::mem::take(&mut self.sample_busy_time).div_f64(self.thread_count);
-            self.total_busy_seconds =
-                self.total_busy_seconds * decay + busy_time.min(elapsed).as_secs_f64();
-            self.total_length =
-                self.total_length * decay + std::mem::take(&mut self.sample_length) as f64;
+            (self.total_busy_seconds, self.total_length) = (busy_seconds, length);
+            (self.sample_busy_time, self.sample_length) = (Duration::ZERO, 0);
         }
         let nominal_rate = NOMINAL_THREAD_RATE * self.thread_count;
-        let measured_rate = self.total_length.max(1.0) / self.total_busy_seconds.max(1e-9);
+        let measured_rate = length.max(1.0) / busy_seconds.max(1e-9);
         let min_busy_seconds = match self.late_at {
             Some(time) if now < time + AVERAGING_TIME => MIN_LATE_BUSY_SECONDS,
             _ => MIN_BUSY_SECONDS,
         };
-        let confidence = (self.total_busy_seconds / min_busy_seconds).min(1.0);
+        let confidence = (busy_seconds / min_busy_seconds).min(1.0);
         let rate = nominal_rate * (measured_rate / nominal_rate).powf(confidence);
         if elapsed >= SAMPLE_INTERVAL && confidence == 1.0 {
             let decay = (-elapsed.div_duration_f64(PEAK_DECAY_TIME)).exp();

@@ -66,6 +66,9 @@ def test_unmeasured_origin_admits_too_much():
     stalls = [(entry["stall"][1] - entry["stall"][0]) / 1e6 for entry in entries if "stall" in entry]
     require_condition(entries, "no download was admitted")
     long_stall_count = sum(stall > MAX_STALL_SECONDS for stall in stalls)
+    log_line(
+        f"{len(entries)} admitted; {sum(stall > 1 for stall in stalls)} stalled for over 1 s, at most {max(stalls, default=0):.1f} s"
+    )
     assert long_stall_count == 0, (
         f"{long_stall_count} of {len(entries)} admitted downloads stalled for over {MAX_STALL_SECONDS} s, at most {max(stalls, default=0):.1f} s"
     )

@@ -114,6 +114,10 @@ impl LinkCommitment {
         ledger.get_edge_demand(self.edge_index, ledger.get_demand().capacity)
     }
 
+    pub fn set_capacity(&self, source: Source, capacity: Capacity) {
+        self.origin.set_capacity(source, capacity);
+    }
+
     pub fn has_many_short_downloads(&self) -> bool {
         self.origin.0.lock().total.has_many_short_downloads()
     }

@@ -509,6 +509,13 @@ impl Established {
             .check_work(self.client.prefix, &work, *now)?;
         let is_long_download = mode == Mode::Split && length > LONG_DOWNLOAD_LENGTH;
         if is_long_download {
+            // Late tags disprove the last measurement, and a burst admits hundreds before the next.
+            let handle = &environment.handle;
+            if !handle.get_lateness(peer.tag_link, Source::Disk).is_zero() {
+                for source in [Source::Memory, Source::Disk] {
+                    (peer.commitment).set_capacity(source, handle.measure_capacity(source, *now));
+                }
+            }
             peer.commitment.check_download(source)?;
         }
         let lookup = lookups.iter().find(|lookup| Some(lookup.blob) == blob);
