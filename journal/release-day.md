@@ -40,7 +40,25 @@ A paced client does not catch up after a delay of over 100 ms. With 1,334 per ma
 Of 38 downloads lost in two outages, 29 began in the 4 s before one. A reserve needs the client's rate and may not exceed 32 times what it has
 read; granting a minute of tags at once would let every aborted request waste that much. The other 9 were old, and ran out 19 to 30 s into the outage.
 The origins were still refilling reserves when each outage began (1.6 and 2.2 bytes tagged per byte delivered), after a rolling restart and after the
-first outage. Why these 9 were so far behind the rest is not established.
+first outage. The scheduler's simulation shows such a tail, though the run itself cannot be traced any more. Followers of a sweep that refilled a short reserve took up to 256 MiB of lookahead beyond their own
+full one, and so used the spare capacity that the others waited for.
+
+2,500 clients (3.1 GB/s, a scan costs three members) had an outage of 60 s and then 55 s at a capacity of 4 GB/s:
+
+| | Reserve, s: least, median | Under 60 s | Members of a scan: first minute, later |
+|---|---|---|---|
+| Before | 12, 147 | 134 | 6.5, 17.7 |
+| An optional sweep adds at most 30 s | 44, 145 | 94 | 6.4, 16.9 |
+| At most 10 s | 48, 153 | 116 | 6.2, 14.0 |
+| Its deadline is the reserve's end, not its half | 11, 149 | 194 | 6.7, 17.5 |
+| **Followers of a refilling sweep stop at their own reserve** | 70, 126 | 0 | 5.9, 17.5 |
+| That, and at most 30 s | 57, 129 | 3 | 5.9, 17.1 |
+
+The first guess, that doubling each reserve in turn starves the last, explained only a part.
+
+For the 29 young ones, the simulation also ran with four times the factor, and reserves due from the start. The median download then has its reserve at 3 s instead of 4, and none has it at 2 s,
+because its rate is known only from the second credit. Yet after 2 s, 21 bytes are tagged for each one read instead of 2.1, all of which an abort wastes; at 3 s it is 41, whose tags alone are 5 to 8% of the delivered bytes.
+That breaks P5 for one second of protection, and was not kept.
 
 ## Wrong guesses
 

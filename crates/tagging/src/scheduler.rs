@@ -16,7 +16,8 @@
 //! Sweeps for the outage reserve are *optional*: they run only while no other sweep waits, are never
 //! late, and give way to a required sweep when their download runs low. A saturated origin therefore
 //! behaves as if it kept no reserve. Each at most doubles its download's tags, so all downloads get the
-//! few seconds that a takeover needs before any gets minutes.
+//! few seconds that a takeover needs before any gets minutes. The followers of one that refills a short
+//! reserve stop at their own reserve.
 //!
 //! A sweep that reaches uncached content moves to a second queue, which has its own threads, so
 //! that a slow disk does not delay cached content.
@@ -376,9 +377,9 @@ impl Scheduler {
         } else {
             download.demand
         };
-        let limit = demand
-            .shared_limit
-            .min(demand.refill.saturating_add(useful_lookahead));
+        // While a reserve is short, lookahead beyond full ones would take the capacity that refills it.
+        let lookahead = useful_lookahead * u64::from(!(leader.is_optional && leader.is_urgent));
+        let limit = (demand.shared_limit).min(demand.refill.saturating_add(lookahead));
         let has_excess_share = self.get_virtual_time(download.link_index, leader.queue)
             > self.virtual_times[leader.queue as usize] + FAIRNESS_TOLERANCE;
         let has_sweep = sweep.is_some_and(|sweep| sweep.is_optional <= leader.is_optional);

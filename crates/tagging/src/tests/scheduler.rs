@@ -344,6 +344,25 @@ fn download_that_has_run_for_5_seconds_outlasts_an_outage_of_2_minutes() {
 }
 
 #[test]
+fn scarce_capacity_refills_all_reserves_between_two_outages() {
+    // The clients need 3.1 GB/s without sharing.
+    let mut simulation = Simulation {
+        scan_cost: 3.0,
+        ..Simulation::new(30e9)
+    };
+    let link_index = simulation.scheduler.add_link("edge", Arc::default());
+    for _ in 0..20 {
+        simulation.add_clients(125, link_index, 4 << 30, 1.25e6);
+        simulation.run_seconds(1);
+    }
+    for (capacity, seconds) in [(30e9, 130), (0.0, 60), (4e9, 55), (0.0, 60)] {
+        simulation.capacity = capacity;
+        let totals = simulation.run_seconds(seconds);
+        assert!(totals.shortfall == 0.0, "{capacity}: {totals:?}");
+    }
+}
+
+#[test]
 fn outage_reserves_take_only_spare_capacity() {
     // The clients need 1.25 GB/s without sharing, and their reserves another 75 GB of tags.
     let mut simulation = Simulation {
