@@ -35,6 +35,11 @@ The least duration expires after one to two minutes. A path that has become long
 A probe of a few kilobytes passes an idle link of 2 Mbit/s in a few milliseconds. So the existing test downloads are timed too. That takes four downloads (slow, twice elsewhere, slow again),
 because a client chooses the file, and each edge's first download may wait for a slow peer's fill. With one download elsewhere, that edge filled from the slow one and cleared it. It needs a file of about 200 kB or more, and finds nothing beyond a round trip of about 100 ms.
 
+## Open connections
+
+An excluded edge kept its kept-alive connections, so with clients that followed DNS at once, p99 stayed at 90 ms (12 before) beside a starved edge, and at 440 ms (9) beside a lossy one.
+Closing after every response would cost a client with a cached address a handshake for each file. So origins drain the connections that are open at the exclusion, and again after 0.25, 0.75, 1.75 s and so on.
+
 ## Limits
 
 An excluded edge is idle, and then often looks well. It stays out for 10 s after the last report, and twice as long at each recurrence, up to 10 minutes.

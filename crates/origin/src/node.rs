@@ -156,6 +156,7 @@ impl OriginNode {
             token_signer.clone(),
             rpc::Client::new(credentials.clone()),
         );
+        splitkey_link::spawn_supervised(fleet.clone().drain_excluded_edges(admission.clone()));
         let (sha256_cache, hashing) = relay::Sha256Cache::new(store.clone());
         splitkey_link::spawn_supervised(hashing);
         let evidence = Evidence::default();

@@ -88,6 +88,18 @@ fn catalog_larger_than_its_cache_keeps_the_guarantees() -> Result<()> {
 }
 
 #[test]
+fn slow_edges_keep_the_guarantees() -> Result<()> {
+    let output_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/slow-edge-faults");
+    let report = Command::new(find_binary("splitkey-faults")?)
+        .args("run --seed 1 --faults 5 --slow-edges --edges 3 --clients 24".split(' '))
+        .arg("--kinds=starve-edge,lose-edge-packets,slow-edge-reads,hang-edge-reads,kill-origin")
+        .args(["--output-directory", output_directory])
+        .run_checked()?;
+    assert!(report.contains(" 5  faults\n"), "{report}");
+    Ok(())
+}
+
+#[test]
 fn random_trees_are_served_as_the_file_system_resolves_them() -> Result<()> {
     let report = Command::new(find_binary("splitkey-faults")?)
         .args("trees --seed 1 --steps 100".split(' '))

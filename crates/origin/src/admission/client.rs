@@ -157,6 +157,11 @@ pub(crate) struct ClientShare {
 }
 
 impl ClientShare {
+    /// See [`EdgeShare::drain_connections`].
+    pub fn get_drain_count(&self) -> u32 {
+        self.edge.get_drain_count()
+    }
+
     pub(super) fn update_ledger<T>(&self, update: impl FnOnce(&mut Ledger) -> T) -> T {
         let (mut budgets, mut account) = self.edge.lock_budgets();
         let mut prefixes = self.edge.lock_prefixes();

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     net::IpAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -33,6 +36,8 @@ struct EdgeState {
     link_permits: Arc<Semaphore>,
     fill_queues: FillQueues,
     statistics: Mutex<EdgeStatistics>,
+    /// A connection that began at an earlier value ends after its next response.
+    drain_count: AtomicU32,
 }
 
 #[derive(Default)]
@@ -61,11 +66,21 @@ impl EdgeShare {
             account: Mutex::default(),
             link_permits: Arc::new(Semaphore::new(MAX_LINKS_PER_EDGE)),
             fill_queues: Default::default(),
+            drain_count: AtomicU32::new(0),
             statistics: Mutex::new(EdgeStatistics {
                 name: name.to_owned(),
                 ..Default::default()
             }),
         }))
+    }
+
+    /// Drains the edge's open connections, but not its later ones.
+    pub(crate) fn drain_connections(&self) {
+        self.0.drain_count.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn get_drain_count(&self) -> u32 {
+        self.0.drain_count.load(Relaxed)
     }
 
     pub(crate) fn get_edge_index(&self) -> EdgeIndex {

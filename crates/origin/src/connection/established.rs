@@ -105,6 +105,8 @@ pub(crate) struct Established {
     pub(super) has_delayed_shutdown: bool,
     /// The edge wants the client at another origin.
     has_drain_request: bool,
+    /// The edge's value when the connection was established.
+    initial_drain_count: u32,
 }
 
 impl Established {
@@ -124,6 +126,7 @@ impl Established {
             catalog_reads: CatalogReads::default(),
             unsent_range: None,
             input_memory: client.create_reservation(Resource::Memory),
+            initial_drain_count: client.get_drain_count(),
             client,
             outcomes: OutcomeTracker::new(handshake_duration),
             phase: Phase::IDLE,
@@ -200,7 +203,9 @@ impl Established {
     }
 
     pub(super) fn is_draining(&self, context: &Context) -> bool {
-        self.has_drain_request || context.peer.is_draining
+        self.has_drain_request
+            || context.peer.is_draining
+            || self.initial_drain_count != self.client.get_drain_count()
     }
 
     /// Whether no request has begun to arrive since the last response started.

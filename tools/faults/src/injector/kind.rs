@@ -91,6 +91,14 @@ pub enum FaultKind {
     SlowOriginReads,
     /// No read of a blob returns until the fault ends
     HangOriginReads,
+    /// This kind and those after it need --slow-edges
+    StarveEdge,
+    /// 15% of its transfers with other nodes wait for a retransmission timeout
+    LoseEdgePackets,
+    /// Each read of its disk cache takes 100 to 400 ms
+    SlowEdgeReads,
+    /// No read of its disk cache returns until the fault ends
+    HangEdgeReads,
 }
 
 use FaultKind::*;
@@ -123,6 +131,13 @@ impl FaultKind {
         matches!(
             self,
             StarveOrigin | LoseOriginPackets | SlowOriginReads | HangOriginReads
+        )
+    }
+
+    pub fn slows_edge(self) -> bool {
+        matches!(
+            self,
+            StarveEdge | LoseEdgePackets | SlowEdgeReads | HangEdgeReads
         )
     }
 
@@ -200,6 +215,10 @@ impl FaultKind {
             || (self == StarveOrigin || other == StarveOrigin)
                 && self.pauses_origin()
                 && other.pauses_origin()
+            || matches!(
+                (self, other),
+                (StarveEdge, StarveEdge | PauseEdge) | (PauseEdge, StarveEdge)
+            )
             || self.is_partition() && other.is_partition())
     }
 }

@@ -55,6 +55,9 @@ pub struct InjectorOptions {
     /// Leave `concentrate_load` on, and add the faults of a slow origin. Without it, edges rotate, so that every origin has clients
     #[arg(long)]
     pub concentrate_load: bool,
+    /// Add the faults of a slow edge
+    #[arg(long)]
+    pub slow_edges: bool,
     /// Start the nodes with this build of release 0.4.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
@@ -128,9 +131,10 @@ impl<'a, 'w> Injector<'a, 'w> {
         kinds.retain(|kind| options.bucket || !kind.needs_bucket());
         kinds.retain(|kind| options.small_catalog_cache || !kind.needs_small_catalog_cache());
         kinds.retain(|kind| options.concentrate_load || !kind.needs_concentration());
+        kinds.retain(|kind| options.slow_edges || !kind.slows_edge());
         anyhow::ensure!(
             !kinds.is_empty(),
-            "these --kinds need --bucket, --concentrate-load or --small-catalog-cache"
+            "these --kinds need --bucket, --concentrate-load, --slow-edges or --small-catalog-cache"
         );
         let shuffles = std::iter::repeat_with(|| {
             kinds.shuffle(&mut self.random);
@@ -286,6 +290,7 @@ impl<'a, 'w> Injector<'a, 'w> {
             // Without origin-0, the others would raise the catalog's format, and it could not return.
             RemoveOrigin if self.machines.is_mixed() => (1..origin_count, 1),
             _ if kind.needs_concentration() => (0..1, 1),
+            _ if kind.slows_edge() => (first_edge_index..revocable_index, 1),
             RevokeEdge => (revocable_index..node_count, 1),
             EmptyEdgeDisks => (
                 first_edge_index..revocable_index,
@@ -375,18 +380,18 @@ impl<'a, 'w> Injector<'a, 'w> {
                 }
                 FailPageReads => machines.set_disk_fault(node, DiskFault::PageReadErrno, EIO)?,
                 CorruptPages => corrupt_pages(node, random),
-                StarveOrigin => {
+                StarveOrigin | StarveEdge => {
                     let period = Duration::from_millis(random.random_range(100..300));
                     (self.starvations).insert(index, Starvation::start(node, period));
                 }
-                LoseOriginPackets => {
+                LoseOriginPackets | LoseEdgePackets => {
                     (machines.list_proxies(index)).for_each(|proxy| proxy.set_loss_ratio(0.15))
                 }
-                SlowOriginReads => {
+                SlowOriginReads | SlowEdgeReads => {
                     let delay_ms = random.random_range(100..400);
                     machines.set_disk_fault(node, DiskFault::BlobReadDelayMs, delay_ms)?
                 }
-                HangOriginReads => {
+                HangOriginReads | HangEdgeReads => {
                     machines.set_disk_fault(node, DiskFault::BlobReadDelayMs, i32::MAX)?
                 }
                 OldOriginDisk | OldEdgeDisk => {
@@ -462,13 +467,13 @@ impl<'a, 'w> Injector<'a, 'w> {
             FailOriginSync => machines.set_disk_fault(node, DiskFault::SyncErrno, 0)?,
             SlowPageReads => machines.set_disk_fault(node, DiskFault::PageReadDelayMs, 0)?,
             FailPageReads => machines.set_disk_fault(node, DiskFault::PageReadErrno, 0)?,
-            StarveOrigin => {
+            StarveOrigin | StarveEdge => {
                 (self.starvations.remove(&index).into_iter()).for_each(Starvation::end_starvation)
             }
-            LoseOriginPackets => {
+            LoseOriginPackets | LoseEdgePackets => {
                 (machines.list_proxies(index)).for_each(|proxy| proxy.set_loss_ratio(0.0))
             }
-            SlowOriginReads | HangOriginReads => {
+            SlowOriginReads | HangOriginReads | SlowEdgeReads | HangEdgeReads => {
                 machines.set_disk_fault(node, DiskFault::BlobReadDelayMs, 0)?
             }
             _ if kind.is_partition() => machines.set_partition(|_, _| false),

@@ -10,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #define POLL_INTERVAL_MS 5
@@ -64,6 +65,17 @@ ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
     }
     if (faults && faults->blob_read_delay_ms && has_in_path(descriptor, "/blobs/")) delay_call(&faults->blob_read_delay_ms);
     return next(descriptor, buffer, length, offset);
+}
+
+// An edge reads its cache with this call.
+ssize_t preadv2(int descriptor, const struct iovec *buffers, int count, off_t offset, int flags) {
+    static ssize_t (*next)(int, const struct iovec *, int, off_t, int);
+    if (!next) next = dlsym(RTLD_NEXT, "preadv2");
+    if (faults && faults->blob_read_delay_ms && has_in_path(descriptor, "/cache/")) {
+        if (flags & RWF_NOWAIT) return errno = EAGAIN, -1;
+        delay_call(&faults->blob_read_delay_ms);
+    }
+    return next(descriptor, buffers, count, offset, flags);
 }
 
 // An origin's probe of its disk starts with this call, and then reads with a direct system call.
