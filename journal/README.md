@@ -56,6 +56,7 @@ seen once) and T (faults of the tests).
 - [Which origin takes a connection](origin-choice.md)
 - [Concentrating light load on few origins](concentration.md)
 - [How an edge finds and leaves a slow origin](origin-outliers.md)
+- [Deadlines for an origin's disk reads](disk-deadlines.md)
 - [A thousand edges without a full mesh](fleet-size.md)
 - [How an edge notices a failed origin](origin-failover.md)
 - [Riding out link outages](outages.md)

@@ -81,4 +81,4 @@ A worker's `preadv2(RWF_NOWAIT)` that misses the page cache still submits the re
 | With it | 0, 0 | 14.5 s, 14.2 s |
 
 So those reads are the cause. But the accidental silence also makes edges close the connections, and with the patch their requests wait in the disk's queue instead. It was not kept:
-it needs a deadline on that wait, after which a request is refused and goes to another origin.
+it needs a deadline on that wait. [Disk deadlines](disk-deadlines.md) replace it.

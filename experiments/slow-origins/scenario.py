@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""Measures the p99 of downloads, second by second, around a fault of the first origin (journal/origin-outliers.md).
+"""Measures the p99 of downloads, second by second, around a fault of the first origin or edge
+(journal/origin-outliers.md, journal/disk-deadlines.md).
 
 Needs root, the Python packages of tests/regressions, and SPLITKEY naming a release build:
     unshare --net --mount experiments/slow-origins/scenario.py SPLITKEY_LOAD starvation packet-loss
-Each origin has one CPU, so that the fleet has a capacity, which a closed loop measures first.
+With --edge-faults, new connections follow the answers of `splitkey dns` at once, as with a TTL of 0.
+Each origin, or then each edge, has one CPU, so that the fleet has a capacity, which a closed loop measures first.
 """
 
 import argparse
@@ -13,6 +15,7 @@ import json
 import os
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -20,7 +23,14 @@ sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
 
 from regressions.support.cluster import Cluster
 from regressions.support.commands import get_cluster_status
-from regressions.support.slow_origins import FAULTS, install_slow_disk
+from regressions.support.slow_origins import (
+    FAULTS,
+    evict_from_page_cache,
+    filter_packets,
+    get_link_port,
+    install_slow_disk,
+)
+from regressions.support.steering import DnsServer, assign_edge_addresses
 
 # The origins' memory caches hold half of it, so that a disk is needed.
 CORPUS_ARGUMENTS = [
@@ -34,7 +44,8 @@ ORIGIN_SETTINGS = [
     "concentrate_load=true",
     "tagging.memory_cache_size=64MiB",
 ]
-NORMAL_SECONDS, RECOVERY_SECONDS = 6, 5
+NORMAL_SECONDS, RECOVERY_SECONDS = 4, 5
+STEERED_ADDRESS = "127.0.2.1"
 
 
 def start_load(cluster: Cluster, program: Path, *options: str) -> subprocess.Popen:
@@ -45,14 +56,14 @@ def start_load(cluster: Cluster, program: Path, *options: str) -> subprocess.Pop
         "run",
         "--cacert",
         cluster.ca_certificate,
-        *(edge["https_address"] for edge in cluster.edges),
+        *cluster.client_addresses,
     ]
     command += [
         *CORPUS_ARGUMENTS,
         "--mix=package",
         "--threads=8",
         "--new-connections=0.05",
-        "--drain=5s",
+        "--drain=3s",
     ]
     command += [
         f"--source-addresses={sources}",
@@ -77,9 +88,9 @@ def compute_p99(milliseconds: list[float]) -> float:
     )
 
 
-def pin_origins(cluster: Cluster, cpus: list[int]) -> None:
-    for origin, cpu in zip(cluster.origins, cpus):
-        [pid] = cluster.list_pids(origin)
+def pin_nodes(cluster: Cluster, nodes: list[dict], cpus: list[int]) -> None:
+    for node, cpu in zip(nodes, cpus):
+        [pid] = cluster.list_pids(node)
         subprocess.run(
             ["taskset", "-apc", str(cpu), str(pid)],
             check=True,
@@ -87,32 +98,60 @@ def pin_origins(cluster: Cluster, cpus: list[int]) -> None:
         )
 
 
-def evict_from_page_cache(directory: Path) -> None:
-    for path in filter(Path.is_file, directory.rglob("*")):
-        with open(path, "rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+def follow_dns(cluster: Cluster, server: DnsServer) -> None:
+    """Spreads new connections to STEERED_ADDRESS over the edges that `server` names, until it stops."""
+    ports, current = {edge["ip"]: edge["port"] for edge in cluster.edges}, None
+    while server.process.poll() is None:
+        with contextlib.suppress(Exception):
+            addresses = server.list_addresses()
+            if addresses and addresses != current:
+                targets = ", ".join(
+                    f"{index} : {ip} . {ports[ip]}"
+                    for index, ip in enumerate(addresses)
+                )
+                rule = f"ip daddr {STEERED_ADDRESS} tcp dport 443 dnat ip to numgen inc mod {len(addresses)} map {{ {targets} }};"
+                table = f"table ip dns {{ chain output {{ type nat hook output priority 0; {rule} }}; }}"
+                script = f"add table ip dns\nflush table ip dns\n{table}\n"
+                subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+                current = addresses
+        time.sleep(0.1)
+
+
+def start_fault(cluster: Cluster, node: dict, name: str):
+    if name == "none":
+        return contextlib.nullcontext()
+    if node["role"] == "edge" and name in ("packet-loss", "one-way-partition"):
+        ports = f"{{ {node['port']}, {get_link_port(node)} }}"
+        # The replies to steered connections have their translated port.
+        replies, loss = f"ct reply proto-src {ports}", "numgen random mod 100 < 15"
+        condition = loss if name == "packet-loss" else "ct direction reply"
+        return filter_packets(f"meta l4proto tcp {replies} {condition} drop;")
+    return FAULTS[name](cluster, node)
 
 
 def measure_fault(
-    cluster: Cluster, program: Path, name: str, rate: float, seconds: int
+    cluster: Cluster, node: dict, program: Path, name: str, rate: float, seconds: int
 ) -> None:
-    origin = cluster.origins[0]
     load = start_load(
         cluster,
         program,
         f"--rate={rate:.0f}",
-        f"--duration={3 + NORMAL_SECONDS + seconds}s",
+        f"--duration={2 + NORMAL_SECONDS + seconds}s",
     )
-    time.sleep(3 + NORMAL_SECONDS)
+    time.sleep(2 + NORMAL_SECONDS)
     if name.endswith("disk"):
-        evict_from_page_cache(Path(origin["data_directory"]) / "blobs")
-    with contextlib.nullcontext() if name == "none" else FAULTS[name](cluster, origin):
-        fault_time = time.time()
-        load.wait()
-        problems = [
-            f"{problem['subject']} {problem['kind']}"
-            for problem in get_cluster_status(cluster)["problems"]
-        ]
+        evict_from_page_cache(Path(node["data_directory"]))
+    with start_fault(cluster, node, name):
+        fault_time, problem_times = time.time(), {}
+        while load.poll() is None:
+            for problem in get_cluster_status(cluster)["problems"]:
+                problem_times.setdefault(
+                    f"{problem['subject']} {problem['kind']}", time.time() - fault_time
+                )
+            time.sleep(0.5)
+    problems = [
+        f"{problem} at {delay:.1f} s" for problem, delay in problem_times.items()
+    ]
     start_times, by_second, failures = (
         {},
         collections.defaultdict(list),
@@ -159,18 +198,44 @@ def main() -> None:
         "--rate", type=float, help="requests per second, instead of --load"
     )
     parser.add_argument("--seconds", type=int, default=10, help="length of each fault")
+    parser.add_argument(
+        "--edge-faults",
+        action="store_true",
+        help="slow the first of four edges instead",
+    )
     arguments = parser.parse_args()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     cpus = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cpus[arguments.origins :])
-    rate, edge_settings = (
+    rate, shape = (
         arguments.rate,
-        ["relay.workers=4", "cache.memory_size=512MiB"],
+        (
+            arguments.origins,
+            2,
+            ORIGIN_SETTINGS,
+            ["relay.workers=4", "cache.memory_size=512MiB"],
+        ),
     )
+    if arguments.edge_faults:
+        shape = (1, 4, ["workers=2"], ["relay.workers=1", "cache.memory_size=64MiB"])
     for name in arguments.faults:
-        with Cluster(arguments.origins, 2, ORIGIN_SETTINGS, edge_settings) as cluster:
+        with Cluster(*shape) as cluster:
+            nodes = cluster.edges if arguments.edge_faults else cluster.origins
+            cluster.client_addresses = [edge["https_address"] for edge in cluster.edges]
             if name.endswith("disk"):
-                install_slow_disk(cluster, cluster.origins[0])
+                install_slow_disk(
+                    cluster,
+                    nodes[0],
+                    directory_name="cache" if arguments.edge_faults else "blobs",
+                )
+            if arguments.edge_faults:
+                assign_edge_addresses(cluster)
+                server = DnsServer(cluster).start_server()
+                server.wait_for_edges(cluster.edges)
+                threading.Thread(
+                    target=follow_dns, args=(cluster, server), daemon=True
+                ).start()
+                cluster.client_addresses = [f"{STEERED_ADDRESS}:443"]
             corpus = cluster.directory / "corpus"
             subprocess.run(
                 [arguments.load_program, "corpus", corpus, *CORPUS_ARGUMENTS],
@@ -178,7 +243,7 @@ def main() -> None:
                 capture_output=True,
             )
             cluster.run_command("publish", "--prefetch", corpus)
-            pin_origins(cluster, cpus)
+            pin_nodes(cluster, nodes, cpus)
             if rate is None:
                 start_load(
                     cluster, arguments.load_program, "--clients=500", "--duration=5s"
@@ -190,7 +255,7 @@ def main() -> None:
                 )
                 print(f"{rate:.0f} requests/s")
             measure_fault(
-                cluster, arguments.load_program, name, rate, arguments.seconds
+                cluster, nodes[0], arguments.load_program, name, rate, arguments.seconds
             )
 
 

@@ -1,6 +1,6 @@
-# H243: a slow disk stalls the relay thread (open)
+# H243: a slow disk stalled the relay thread
 
 - **Symptom:** with a throttled or hanging disk and 4,000 requests a second for uncached files, 140 to 371 connections were cut in each run.
-- **Cause:** the relay thread is silent for over 1.2 s. `RWF_NOWAIT` still submits reads, which can wait for a congested queue.
-- **Tried:** `experiments/slow-origins/suspend-nonblocking-reads.patch` ends the cuts, but requests then wait 14 s. Lookups and loads need a deadline, and a read from a peer.
-- **Test:** none. `experiments/slow-origins/scenario.py` shows it with `slow-disk --rate 4000 --origins 3`.
+- **Cause:** the relay thread was silent for over 1.2 s. `RWF_NOWAIT` still submits reads, which wait for a congested queue. Reads on other threads had no deadline.
+- **Fix:** [disk deadlines](../disk-deadlines.md). The relay thread reads only what `cachestat` shows in the page cache, and a late read's task goes to another origin.
+- **Test:** `H243`. Before the fix all 300 of its connections were cut.

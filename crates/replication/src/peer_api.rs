@@ -36,6 +36,8 @@ pub(super) struct RangeRequest {
     pub range: Range<u64>,
     /// Has the origin fetch what it lacks from the bucket. `range` must then be a whole segment.
     pub may_fetch: bool,
+    /// The requester's disk is stalled. An origin whose own disk is stalled then refuses.
+    pub is_diverted: bool,
 }
 
 /// Has the origin pull blobs, and returns those that it still lacks.

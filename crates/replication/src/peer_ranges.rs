@@ -38,6 +38,7 @@ impl Replicator {
             blob,
             range,
             may_fetch,
+            is_diverted,
         } = request;
         let segment = Segment::from_offset(blob, range.start);
         if range.end > segment.range().end || may_fetch && range != segment.range() {
@@ -51,8 +52,16 @@ impl Replicator {
             .store
             .get_remote_reader()
             .filter(|_| may_fetch && self.0.store.is_cache());
-        let result: Result<Vec<Bytes>, _> =
-            self.0.store.stream_range(blob, range).try_collect().await;
+        let store = &self.0.store;
+        let result: Result<Vec<Bytes>, _> = match is_diverted {
+            true => {
+                store
+                    .stream_rotated_range(blob, range, 0)
+                    .try_collect()
+                    .await
+            }
+            false => store.stream_range(blob, range).try_collect().await,
+        };
         let chunks = match (result, reader) {
             (Err(ReadError::Missing(_) | ReadError::Corrupt(_)), Some(reader)) => {
                 let content = reader.fetch_segment(segment).await;

@@ -60,6 +60,7 @@ impl PeerSource {
             blob: segment.blob,
             range,
             may_fetch: false,
+            is_diverted: self.replicator.0.store.is_disk_stalled(),
         };
         let (peers, exchange) = (self.list_peers_for(segment), &self.replicator.0.exchange);
         let (mut unasked_peers, mut pending_peers) = (peers.iter(), Vec::<&Endpoint>::new());
@@ -144,6 +145,12 @@ impl RemoteSource for PeerSource {
 
     fn get_role(&self) -> SourceRole {
         self.replicator.0.bucket.get_source_role()
+    }
+
+    fn can_replace_disk(&self) -> bool {
+        let catalog = &self.replicator.0.catalog;
+        self.get_role() == SourceRole::Fallback
+            && (self.replicator.list_peers().iter()).any(|peer| !catalog.is_silent(&peer.name))
     }
 
     fn is_metered(&self) -> bool {

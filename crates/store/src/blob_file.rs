@@ -4,12 +4,14 @@
 use std::{
     fs::File,
     io::{self, Write},
+    num::NonZeroU64,
     ops::Range,
     path::Path,
     sync::Arc,
 };
 
 use blake3::hazmat::ChainingValue;
+use rustix::fs::{Advice, fadvise};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
@@ -277,6 +279,15 @@ impl BlobFile {
         Ok(())
     }
 
+    /// Submits the read of the first segment's content.
+    pub fn prefetch_content(&self) -> Result<(), ReadError> {
+        let length = NonZeroU64::new(self.blob.size.min(SEGMENT_SIZE));
+        if length.is_some() {
+            fadvise(&*self.file, self.offset, length, Advice::WillNeed).map_err(io::Error::from)?;
+        }
+        Ok(())
+    }
+
     fn read_nodes(
         &self,
         indexes: Range<u64>,
@@ -292,10 +303,11 @@ impl BlobFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: IoMode) -> Result<(), ReadError> {
-        let start = self
-            .cached_segment
-            .map_or(0, |segment| segment.range().start);
-        mode.read_exact_at(&self.file, buffer, self.offset + offset - start)
+        let content = (self.cached_segment).map_or(0..self.blob.size, |segment| segment.range());
+        let to_file_offset = |offset| self.offset + offset - content.start;
+        // A pack has no read-ahead, and a blob in it is read whole.
+        let read_ahead_end = to_file_offset(content.end.min(offset + SEGMENT_SIZE));
+        mode.read_exact_at(&self.file, buffer, to_file_offset(offset), read_ahead_end)
             .map_err(|error| ReadError::from_io(self.blob, error))
     }
 }

@@ -11,10 +11,12 @@ use rustix::{
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
+use crate::page_cache::has_uncached_page;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum IoMode {
     Blocking,
-    /// Fails instead of waiting for the disk. It also fails where the kernel or the file system has no
+    /// Fails instead of using the disk. It also fails where the kernel or the file system has no
     /// such mode (tmpfs), so an error says nothing about the file.
     Nonblocking,
 }
@@ -37,11 +39,23 @@ impl IoMode {
         Ok(descriptor?.into())
     }
 
-    pub fn read_exact_at(self, file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    /// The kernel may read ahead up to `read_ahead_end`, even if all requested pages are cached.
+    pub fn read_exact_at(
+        self,
+        file: &File,
+        buffer: &mut [u8],
+        offset: u64,
+        read_ahead_end: u64,
+    ) -> io::Result<()> {
         if self == Self::Blocking {
             return file.read_exact_at(buffer, offset);
         }
         let expected_length = buffer.len();
+        // `RWF_NOWAIT` submits reads of missing pages, which blocks while the disk's queue is full.
+        let end = read_ahead_end.max(offset + expected_length as u64);
+        if has_uncached_page(file, offset..end) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         let buffers = &mut [IoSliceMut::new(buffer)];
         if preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT)? < expected_length {
             return Err(io::ErrorKind::WouldBlock.into());

@@ -1,7 +1,5 @@
 //! Content-addressed blobs, segments and verified streams.
 
-#![forbid(unsafe_code)]
-
 mod batch;
 mod blob;
 mod blob_file;
@@ -15,6 +13,7 @@ mod layout;
 mod lease;
 mod ownership;
 mod pack;
+mod page_cache;
 mod partial_blob;
 mod pin;
 mod proof;
@@ -36,7 +35,7 @@ pub use ownership::create_private_directory;
 pub use partial_blob::PartialBlob;
 pub use pin::BlobPin;
 pub use proof::{GROUP_SIZE, Proof, VerifyError, align_to_groups};
-pub use remote::{MAX_FETCH_COUNT, RemoteReader, RemoteSource, SourceRole};
+pub use remote::{Diversion, MAX_FETCH_COUNT, RemoteReader, RemoteSource, SourceRole};
 pub use segment::{RendezvousSeed, SEGMENT_SIZE, Segment};
 pub use segment_cache::{
     CacheClass, CacheDiskConfig, CacheUsage, MAX_CACHED_BLOB_SIZE, SegmentCache,

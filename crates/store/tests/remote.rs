@@ -14,7 +14,7 @@ use futures::{
     future::{BoxFuture, join_all},
 };
 use splitkey_store::{
-    BlobRef, BlobStore, MAX_FETCH_COUNT, ReadError, RemoteSource, SEGMENT_SIZE, Segment,
+    BlobRef, BlobStore, Diversion, MAX_FETCH_COUNT, ReadError, RemoteSource, SEGMENT_SIZE, Segment,
     VerifiedSegment,
 };
 use tempfile::TempDir;
@@ -49,6 +49,10 @@ impl RemoteSource for GatedSource {
 
     fn contains(&self, blob: BlobRef, _: Range<u64>) -> BoxFuture<'_, bool> {
         std::future::ready(self.store.contains(blob)).boxed()
+    }
+
+    fn can_replace_disk(&self) -> bool {
+        true
     }
 }
 
@@ -150,4 +154,26 @@ async fn only_the_stream_of_the_named_segment_is_verified() {
         corrupt[offset] ^= 1;
         assert!(!is_verified(1, &corrupt));
     }
+}
+
+#[tokio::test]
+async fn a_late_read_diverts_its_task_and_all_later_ones_until_it_returns() {
+    let (store, _source, _directory) = create_stores();
+    let (task_sender, mut diverted_tasks) = tokio::sync::mpsc::unbounded_channel();
+    let divert = move |task: u8, _: &_, diversion| task_sender.send((task, diversion)).unwrap();
+    let (release_signal, release_receiver) = std::sync::mpsc::channel::<()>();
+    let blocked_read = tokio::task::spawn_blocking({
+        let (store, divert) = (store.clone(), divert.clone());
+        move || store.read_with_deadline(1, || release_receiver.recv().is_ok(), divert)
+    });
+    assert_eq!(diverted_tasks.recv().await, Some((1, Diversion::TimedOut)));
+
+    let result = store.read_with_deadline(2, || panic!("the disk is stalled"), divert.clone());
+    assert_eq!(result, Err::<(_, ()), _>(Diversion::Skipped));
+    assert_eq!(diverted_tasks.recv().await, Some((2, Diversion::Skipped)));
+
+    drop(release_signal);
+    assert_eq!(blocked_read.await.unwrap(), Err(Diversion::TimedOut));
+    // This thread runs the timer, so no deadline can pass during the read.
+    assert_eq!(store.read_with_deadline(3, || 4, divert), Ok((3, 4)));
 }

@@ -46,6 +46,13 @@ pub(super) struct ScanBuffer {
     proof_cache: ProofCache,
 }
 
+impl ScanBuffer {
+    /// Verified only after a successful [`ChunkCache::read_chunk`].
+    pub fn get_content(&self) -> &[u8] {
+        &self.content
+    }
+}
+
 /// Holds chunks in anonymous memory, because an evicted page of a mapped file would return unverified.
 pub struct ChunkCache {
     store: BlobStore,

@@ -6,13 +6,14 @@ use std::{
 };
 
 use splitkey_record::{CHUNK_LENGTH, CHUNK_RECORD_COUNT, count_records, tag_chunk};
-use splitkey_store::BlobRef;
+use splitkey_store::{BlobRef, Diversion, RemoteReader};
 
 use super::{
-    ContentError, TaggingState,
+    ContentError, TaggingState, ThreadRole,
     cache::{ChunkCache, ScanBuffer},
     mailbox::{Recipient, TaggedRange},
     remote::finish_bulk_task,
+    scheduler::Queue,
     task::BulkTask,
 };
 
@@ -72,7 +73,13 @@ pub(super) struct BulkExecutor {
 
 impl BulkExecutor {
     /// The caller must follow this with another task or with [`Self::wake_workers`].
-    pub fn execute_task(&mut self, task: BulkTask, shared: &TaggingState, now: Instant) {
+    pub fn execute_task(
+        &mut self,
+        task: BulkTask,
+        queue: Queue,
+        shared: &Arc<TaggingState>,
+        now: Instant,
+    ) -> Result<(), Diversion> {
         let can_defer = self.deferred_wakes.iter().all(|(recipient, time)| {
             matches!(&task.members[..], [member] if Arc::ptr_eq(&member.recipient, recipient))
                 && now < *time + MAX_WAKE_DELAY
@@ -80,12 +87,12 @@ impl BulkExecutor {
         if !can_defer {
             self.wake_workers();
         }
-        let mut task = StartedTask::new(task);
-        let result = self.compute_tags(&mut task, &shared.cache);
+        let (task, result) = self.compute_tags(StartedTask::new(task), queue, shared)?;
         match shared.cache.get_store().get_fallback_reader(&result) {
             Some(reader) => finish_bulk_task(task, reader, shared.cache.clone()),
             None => self.send_result(task, result, now),
         }
+        Ok(())
     }
 
     pub fn send_result(
@@ -123,16 +130,37 @@ impl BulkExecutor {
 
     fn compute_tags(
         &mut self,
-        task: &mut StartedTask,
-        cache: &ChunkCache,
-    ) -> Result<(), ContentError> {
+        mut task: StartedTask,
+        queue: Queue,
+        shared: &Arc<TaggingState>,
+    ) -> Result<(StartedTask, Result<(), ContentError>), Diversion> {
+        let cache = &shared.cache;
         while let Some((blob, offset)) = task.get_next_chunk() {
-            if task.outputs.len() == 1 && cache.should_bypass(blob, offset) {
-                task.tag_next_chunk(cache.read_chunk(blob, offset, &mut self.scan_buffer)?);
-            } else {
-                task.tag_next_chunk(&cache.load_content(blob, offset)?);
+            if let Some(content) = cache.get_content(blob, offset) {
+                task.tag_next_chunk(&content);
+                continue;
+            }
+            let (is_shared, buffer) = (task.outputs.len() > 1, &mut self.scan_buffer);
+            let read = move || match !is_shared && cache.should_bypass(blob, offset) {
+                true => cache.read_chunk(blob, offset, buffer).map(|_| None),
+                false => cache.load_content(blob, offset).map(Some),
+            };
+            let result;
+            (task, result) = shared.read_disk(ThreadRole::Bulk(queue), task, read, divert_task)?;
+            match result {
+                Ok(Some(content)) => task.tag_next_chunk(&content),
+                Ok(None) => task.tag_next_chunk(self.scan_buffer.get_content()),
+                Err(error) => return Ok((task, Err(error))),
             }
         }
-        Ok(())
+        Ok((task, Ok(())))
     }
+}
+
+fn divert_task(task: StartedTask, reader: &RemoteReader, cache: Arc<ChunkCache>) {
+    // The blocked thread may have deferred this wake-up.
+    if let [member] = &task.task.members[..] {
+        member.recipient.mailbox.wake_worker();
+    }
+    finish_bulk_task(task, reader, cache);
 }

@@ -26,7 +26,7 @@ mod waste;
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, Ordering},
     },
     task::Waker,
@@ -38,8 +38,9 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use prometheus::{IntCounter, register_int_counter};
 use serde::{Deserialize, Serialize};
-use splitkey_store::{BlobRef, BlobStore};
+use splitkey_store::{BlobRef, BlobStore, Diversion, RemoteReader};
 
 use self::{
     commitment::CapacityMeter,
@@ -76,6 +77,14 @@ const FAN_OUT_DELAY: Duration = Duration::from_millis(1);
 /// Added to the nice value of bulk threads, so that a worker with a small request preempts them.
 /// Beside a saturated worker, a bulk thread still gets a quarter of a core.
 const BULK_NICE_INCREMENT: i32 = 5;
+
+static DIVERTED_READS: LazyLock<IntCounter> = LazyLock::new(|| {
+    register_int_counter!(
+        "splitkey_origin_diverted_reads_total",
+        "Tagging tasks that read from another origin because the disk was stalled"
+    )
+    .expect("the metric name is unique")
+});
 
 /// Where the tagging threads find a download's content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,6 +156,14 @@ struct TaggingState {
     read_sender: Sender<Option<ReadTask>>,
     read_receiver: Receiver<Option<ReadTask>>,
     is_stopped: AtomicBool,
+    /// The threads that were replaced while they waited for the disk.
+    replaced_threads: Mutex<Vec<thread::ThreadId>>,
+}
+
+#[derive(Clone, Copy)]
+enum ThreadRole {
+    Bulk(Queue),
+    Loader,
 }
 
 struct StopGuard(Arc<TaggingState>);
@@ -158,6 +175,7 @@ impl Tagging {
     }
 
     fn create(config: &TaggingConfig, store: BlobStore, has_inline_loads: bool) -> Self {
+        LazyLock::force(&DIVERTED_READS);
         let (read_sender, read_receiver) = crossbeam_channel::unbounded();
         let shared = Arc::new(TaggingState {
             descriptors: DescriptorTable::new(store.clone()),
@@ -171,6 +189,7 @@ impl Tagging {
             read_sender,
             read_receiver,
             is_stopped: AtomicBool::new(false),
+            replaced_threads: Mutex::default(),
         });
         Self {
             _stop_guard: Arc::new(StopGuard(Arc::clone(&shared))),
@@ -187,28 +206,14 @@ impl Tagging {
     ) -> io::Result<Self> {
         let tagging = Self::create(config, store, true);
         *tagging.shared.capacity_meters.lock() = [thread_count; 2].map(CapacityMeter::new);
-        tagging.spawn_threads("tag-memory", thread_count, |shared| {
-            shared.run_bulk_thread(Queue::Memory)
-        })?;
-        tagging.spawn_threads("tag-disk", thread_count, |shared| {
-            shared.run_bulk_thread(Queue::Disk)
-        })?;
-        tagging.spawn_threads(
-            "tag-loader",
-            LOADER_THREAD_COUNT,
-            TaggingState::run_loader_thread,
-        )?;
-        Ok(tagging)
-    }
-
-    fn spawn_threads(&self, name: &str, count: usize, run: fn(&TaggingState)) -> io::Result<()> {
-        for _ in 0..count {
-            let shared = Arc::clone(&self.shared);
-            thread::Builder::new()
-                .name(name.into())
-                .spawn(move || run(&shared))?;
+        for (role, count) in [
+            (ThreadRole::Bulk(Queue::Memory), thread_count),
+            (ThreadRole::Bulk(Queue::Disk), thread_count),
+            (ThreadRole::Loader, LOADER_THREAD_COUNT),
+        ] {
+            (0..count).try_for_each(|_| tagging.shared.spawn_thread(role))?;
         }
-        Ok(())
+        Ok(tagging)
     }
 
     pub fn get_descriptors(&self) -> &DescriptorTable {
@@ -226,7 +231,7 @@ impl Tagging {
 
     /// Runs at most one load and one task of each queue on the calling thread. Returns false if there was none.
     pub fn run_background_work(&self, now: Instant) -> bool {
-        let shared = &*self.shared;
+        let shared = &self.shared;
         let read_task = self.shared.read_receiver.try_recv().ok().flatten();
         let mut had_work = read_task.map(|task| task.execute(shared)).is_some();
         let mut executor = BulkExecutor::default();
@@ -235,7 +240,7 @@ impl Tagging {
                 .shared
                 .take_task(&mut self.shared.scheduler.lock(), queue, now);
             had_work |= task
-                .map(|task| executor.execute_task(task, shared, now))
+                .map(|task| executor.execute_task(task, queue, shared, now))
                 .is_some();
         }
         executor.wake_workers();
@@ -244,6 +249,46 @@ impl Tagging {
 }
 
 impl TaggingState {
+    fn spawn_thread(self: &Arc<Self>, role: ThreadRole) -> io::Result<()> {
+        let name = match role {
+            ThreadRole::Bulk(Queue::Memory) => "tag-memory",
+            ThreadRole::Bulk(Queue::Disk) => "tag-disk",
+            ThreadRole::Loader => "tag-loader",
+        };
+        let shared = Arc::clone(self);
+        let run = move || match role {
+            ThreadRole::Bulk(queue) => shared.run_bulk_thread(queue),
+            ThreadRole::Loader => shared.run_loader_thread(),
+        };
+        thread::Builder::new()
+            .name(name.into())
+            .spawn(run)
+            .map(drop)
+    }
+
+    /// Runs `read` on the calling thread, whose role is `role`, or has `finish_remotely` finish `task`.
+    /// If `read` misses its deadline, a new thread takes over the role.
+    fn read_disk<Task: Send + 'static, T>(
+        self: &Arc<Self>,
+        role: ThreadRole,
+        task: Task,
+        read: impl FnOnce() -> T,
+        finish_remotely: fn(Task, &RemoteReader, Arc<ChunkCache>),
+    ) -> Result<(Task, T), Diversion> {
+        let (shared, thread_id) = (Arc::clone(self), thread::current().id());
+        let divert = move |task, reader: &RemoteReader, diversion| {
+            DIVERTED_READS.inc();
+            finish_remotely(task, reader, Arc::clone(&shared.cache));
+            if diversion == Diversion::TimedOut {
+                match shared.spawn_thread(role) {
+                    Ok(()) => shared.replaced_threads.lock().push(thread_id),
+                    Err(error) => tracing::warn!(%error, "cannot replace a blocked tagging thread"),
+                }
+            }
+        };
+        (self.cache.get_store()).read_with_deadline(task, read, divert)
+    }
+
     /// Returns the verified bytes from `offset` to the end of its chunk, unless a loader must read them.
     fn try_get_content(&self, blob: BlobRef, offset: u64) -> Option<Bytes> {
         if self.has_inline_loads {
@@ -251,6 +296,15 @@ impl TaggingState {
         } else {
             self.cache.get_content(blob, offset)
         }
+    }
+
+    /// Returns true, once, if the calling thread has a replacement and must end.
+    fn take_replacement_notice(&self) -> bool {
+        let mut thread_ids = self.replaced_threads.lock();
+        let index = thread_ids
+            .iter()
+            .position(|id| *id == thread::current().id());
+        index.map(|index| thread_ids.swap_remove(index)).is_some()
     }
 
     /// Applies `update` to the scheduler and wakes a thread for each queue that has work.
@@ -285,7 +339,7 @@ impl TaggingState {
         let _ = self.read_sender.send(Some(task));
     }
 
-    fn run_bulk_thread(&self, queue: Queue) {
+    fn run_bulk_thread(self: &Arc<Self>, queue: Queue) {
         // On Linux, a nice value belongs to the calling thread.
         if let Err(error) = rustix::process::nice(BULK_NICE_INCREMENT) {
             tracing::warn!(%error, "cannot lower the priority of a tagging thread");
@@ -312,18 +366,26 @@ impl TaggingState {
                     task_ready.notify_one();
                 }
                 let length = task.get_weighted_length();
-                executor.execute_task(task, self, now);
+                if executor.execute_task(task, queue, self, now).is_err() {
+                    return;
+                }
                 let (duration, meters) = (now.elapsed(), &mut *self.capacity_meters.lock());
                 meters[Source::Disk as usize].record_task(length, duration);
                 if queue == Queue::Memory {
                     meters[Source::Memory as usize].record_task(length, duration);
                 }
             });
+            if self.take_replacement_notice() {
+                drop(scheduler);
+                return executor.wake_workers();
+            }
         }
     }
 
-    fn run_loader_thread(&self) {
-        while let Ok(Some(task)) = self.read_receiver.recv() {
+    fn run_loader_thread(self: &Arc<Self>) {
+        while !self.take_replacement_notice()
+            && let Ok(Some(task)) = self.read_receiver.recv()
+        {
             task.execute(self);
         }
     }

@@ -1,4 +1,4 @@
-//! Finishes the tasks whose content is not on this origin's disk. Such a task leaves its thread, so that
+//! Finishes the tasks whose content this origin's disk lacks or is slow to read. Such a task leaves its thread, so that
 //! no other task waits for the network.
 
 use std::{sync::Arc, time::Instant};

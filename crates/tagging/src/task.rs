@@ -7,7 +7,7 @@ use splitkey_record::Reservation;
 use splitkey_store::{BlobPin, BlobRef};
 
 use super::{
-    ContentError, StreamId, TaggingState,
+    ContentError, StreamId, TaggingState, ThreadRole,
     commitment::get_cost,
     mailbox::{Mailbox, Message, Recipient, StreamEvent},
     read_queue::ReadPermit,
@@ -45,11 +45,16 @@ pub(super) enum Requester {
 }
 
 impl ReadTask {
-    pub fn execute(self, shared: &TaggingState) {
-        let result = shared.cache.load_content(self.pin.blob(), self.offset);
+    pub fn execute(self, shared: &Arc<TaggingState>) {
+        let (blob, offset) = (self.pin.blob(), self.offset);
+        let read = || shared.cache.load_content(blob, offset);
+        let Ok((task, result)) = shared.read_disk(ThreadRole::Loader, self, read, finish_read_task)
+        else {
+            return;
+        };
         match shared.cache.get_store().get_fallback_reader(&result) {
-            Some(reader) => finish_read_task(self, reader, shared.cache.clone()),
-            None => self.send_result(result),
+            Some(reader) => finish_read_task(task, reader, shared.cache.clone()),
+            None => task.send_result(result),
         }
     }
 

@@ -65,10 +65,10 @@ def drop_replies(_cluster, origin):
     return filter_packets(f"tcp sport {get_link_port(origin)} drop;")
 
 
-def install_slow_disk(cluster, origin, size=512 * MIB):
-    """Moves the origin's blobs to a block device that `delay_reads` can slow down."""
+def install_slow_disk(cluster, origin, size=512 * MIB, directory_name="blobs"):
+    """Moves `directory_name` of a node's data directory to a block device that `delay_reads` can slow down."""
     cluster.kill_node(origin)
-    disk = create_loop_disk(Path(origin["data_directory"]) / "blobs", size)
+    disk = create_loop_disk(Path(origin["data_directory"]) / directory_name, size)
     disk.unmount_disk()
     origin["slow_disk"] = directory = cluster.directory / f"{origin['name']}-disk"
     directory.mkdir()
@@ -92,6 +92,12 @@ def delay_reads(_cluster, origin, milliseconds):
         yield
     finally:
         path.unlink()
+
+
+def evict_from_page_cache(directory):
+    for path in filter(Path.is_file, directory.rglob("*")):
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 FAULTS = {

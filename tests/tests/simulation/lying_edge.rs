@@ -347,7 +347,9 @@ impl<'a> LyingEdge<'a> {
             }
         }
         while let Some(batch) = engine.take_lookup_batch() {
-            let (results, _) = batch.run();
+            let (sender, receiver) = std::sync::mpsc::channel();
+            batch.run(move |results, _| sender.send(results).unwrap());
+            let results = receiver.recv().unwrap();
             engine.complete_lookups(results, now);
         }
         // A descriptor must be right whichever loads and tasks are unfinished.

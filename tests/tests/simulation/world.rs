@@ -454,7 +454,9 @@ impl<'a> World<'a> {
         while random.random_bool(0.8)
             && let Some(batch) = engine.take_lookup_batch()
         {
-            let (results, _) = batch.run();
+            let (sender, receiver) = std::sync::mpsc::channel();
+            batch.run(move |results, _| sender.send(results).unwrap());
+            let results = receiver.recv().unwrap();
             engine.complete_lookups(results, now);
         }
         while !*is_tagging_paused && random.random_bool(0.8) && tagging.run_background_work(now) {}

@@ -309,7 +309,7 @@ async fn serve_segment(
         ReadError::Missing(_) | ReadError::Corrupt(_) => {
             (StatusCode::NOT_FOUND, "the blob is missing".into())
         }
-        ReadError::Io(_) => (
+        ReadError::Stalled | ReadError::Io(_) => (
             StatusCode::SERVICE_UNAVAILABLE,
             "cannot read the blob".into(),
         ),

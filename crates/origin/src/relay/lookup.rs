@@ -77,8 +77,7 @@ async fn read_remote_blob(reader: &RemoteReader, blob: BlobRef) -> Option<Bytes>
 }
 
 impl LookupBatch {
-    /// Returns the results that the kernel's caches give, and any other lookups. Does not wait for the
-    /// disk.
+    /// Returns the results that the kernel's caches give, and any other lookups. Does not use the disk.
     pub(super) fn try_run(mut self) -> (LookupResults, Option<Self>) {
         for (index, (_, requests, results)) in self.lookups.iter_mut().enumerate() {
             requests.retain_mut(
@@ -114,34 +113,81 @@ impl LookupBatch {
         (results, (!self.lookups.is_empty()).then_some(self))
     }
 
-    /// Blocks on the file system, and reports the missing blobs for repair. Their connections are returned
-    /// separately, so that no other waits for the network.
-    pub fn run(self) -> (LookupResults, Vec<RemoteLookup>) {
-        let run_lookup = |mut request: LookupRequest| {
-            let blob = request.blob;
+    /// Returns a function that submits the disk reads of the batch. That function blocks, and holds no request.
+    pub(super) fn prepare_prefetch(&self) -> impl FnOnce() + Send + use<> {
+        let requests = self.lookups.iter().flat_map(|(_, requests, _)| requests);
+        let blobs = Vec::from_iter(requests.map(|request| (request.blob, request.needs_content)));
+        let store = self.store.clone();
+        move || {
+            for (blob, needs_content) in blobs {
+                let prefetch = || match needs_content {
+                    true => store.prefetch_blob(blob),
+                    false => drop(store.contains(blob)),
+                };
+                let _ = store.read_with_deadline((), prefetch, |(), _, _| {});
+            }
+        }
+    }
+
+    /// Blocks on the file system, and reports the missing blobs for repair. Their connections are passed to
+    /// `finish` separately, so that no other waits for the network. If the disk stalls, `finish` is called
+    /// before this returns.
+    pub fn run(self, finish: impl FnOnce(LookupResults, Vec<RemoteLookup>) + Send + 'static) {
+        let (store, tagging) = (self.store.clone(), self.tagging.clone());
+        let requests = self.lookups.iter().flat_map(|(_, requests, _)| requests);
+        let requests = Vec::from_iter(requests.cloned());
+        let mut task = (self, Vec::with_capacity(requests.len()), finish);
+        // The reads of a batch overlap.
+        let prefetched_count = if requests.len() > 1 {
+            requests.len()
+        } else {
+            0
+        };
+        let prefetches = requests[..prefetched_count]
+            .iter()
+            .map(|request| (request, true));
+        for (request, is_prefetch) in
+            prefetches.chain(requests.iter().map(|request| (request, false)))
+        {
+            let read = || {
+                if is_prefetch && request.needs_content {
+                    store.prefetch_blob(request.blob);
+                }
+                (!is_prefetch).then(|| look_up_blob(request, &store, &tagging))
+            };
+            let divert = |(batch, lookups, finish): (Self, _, _), _: &_, _| {
+                batch.split_results(lookups, finish)
+            };
+            let Ok((returned_task, lookup)) = store.read_with_deadline(task, read, divert) else {
+                return;
+            };
+            task = returned_task;
+            task.1.extend(lookup);
+        }
+        task.0.split_results(task.1, task.2);
+    }
+
+    /// `lookups` answer the first requests. The others met a stalled disk, and their blobs count as present:
+    /// a majority of the origins has them, and their reads go there.
+    fn split_results(
+        self,
+        lookups: Vec<Lookup>,
+        finish: impl FnOnce(LookupResults, Vec<RemoteLookup>),
+    ) {
+        let mut lookups = lookups.into_iter();
+        let mut pair_with_lookup = |mut request: LookupRequest| {
             // From a bucket, the check of presence reads a small blob anyway.
             request.allows_remote_content |= self.store.is_cache();
-            let content =
-                (request.needs_content).then(|| self.tagging.get_cache().load_blob(blob).ok());
-            let content = content.flatten();
-            let is_present = content.is_some()
-                || self.store.is_range_cached(blob, request.range.clone())
-                || self.store.contains(blob);
-            if !is_present && !self.store.is_cache() {
-                self.store.report_damage(blob);
-            }
-            (
-                request,
-                Lookup {
-                    blob,
-                    is_present,
-                    content,
-                },
-            )
+            let lookup = lookups.next().unwrap_or(Lookup {
+                blob: request.blob,
+                is_present: true,
+                content: None,
+            });
+            (request, lookup)
         };
         let (mut finished, mut remote_lookups) = (Vec::new(), Vec::new());
         for (key, requests, mut results) in self.lookups {
-            let pending = Vec::from_iter(requests.into_iter().map(run_lookup));
+            let pending = Vec::from_iter(requests.into_iter().map(&mut pair_with_lookup));
             let is_incomplete = |(request, lookup): &(_, Lookup)| {
                 !lookup.is_present || lacks_content(request, lookup)
             };
@@ -161,6 +207,23 @@ impl LookupBatch {
                 }
             }
         }
-        (LookupResults(finished), remote_lookups)
+        finish(LookupResults(finished), remote_lookups)
+    }
+}
+
+fn look_up_blob(request: &LookupRequest, store: &BlobStore, tagging: &Tagging) -> Lookup {
+    let blob = request.blob;
+    let content = (request.needs_content).then(|| tagging.get_cache().load_blob(blob).ok());
+    let content = content.flatten();
+    let is_present = content.is_some()
+        || store.is_range_cached(blob, request.range.clone())
+        || store.contains(blob);
+    if !is_present && !store.is_cache() {
+        store.report_damage(blob);
+    }
+    Lookup {
+        blob,
+        is_present,
+        content,
     }
 }

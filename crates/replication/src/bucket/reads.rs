@@ -90,6 +90,7 @@ impl Replicator {
             blob: segment.blob,
             range: segment.range(),
             may_fetch: true,
+            is_diverted: false,
         };
         let mut owner_read = pin!(self.read_peer_range(&owner, &request));
         loop {

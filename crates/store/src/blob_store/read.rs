@@ -21,6 +21,9 @@ pub enum ReadError {
     Missing(BlobRef),
     #[error("blob {} is corrupt", .0.hash)]
     Corrupt(BlobRef),
+    /// The disk has missed a [deadline](BlobStore::read_with_deadline), and other origins can be asked.
+    #[error("the disk is stalled")]
+    Stalled,
     /// A failure that says nothing about the blob, such as a lack of file descriptors.
     #[error("cannot read blob: {0}")]
     Io(#[from] io::Error),
@@ -79,6 +82,12 @@ impl BlobStore {
             IoMode::Nonblocking,
         );
         result.ok().map(|()| buffer)
+    }
+
+    /// Opens a blob of one segment and submits the read of its content, without waiting for that read.
+    pub fn prefetch_blob(&self, blob: BlobRef) {
+        let segment = Segment::from_offset(blob, 0);
+        let _ = self.read_segment_file(segment, IoMode::Blocking, BlobFile::prefetch_content);
     }
 
     fn read_groups(
@@ -170,10 +179,10 @@ impl BlobStore {
         blob: BlobRef,
         range: Range<u64>,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
-        self.stream_rotated_range(blob, range, 0)
+        self.stream_chunks(Encoder::new(self.clone(), blob, range), false)
     }
 
-    /// Like [`Self::stream_range`]. If `first_offset` is past the start of `range`, it must start a group,
+    /// Like [`Self::stream_range`], but may end with [`ReadError::Stalled`]. If `first_offset` is past the start of `range`, it must start a group,
     /// and `range` must lie in one segment. The data before `first_offset` then comes last.
     pub fn stream_rotated_range(
         &self,
@@ -182,17 +191,41 @@ impl BlobStore {
         first_offset: u64,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
         let encoder = Encoder::new(self.clone(), blob, range).rotate_to(first_offset);
-        futures::stream::try_unfold(encoder, |mut encoder| async move {
+        self.stream_chunks(encoder, true)
+    }
+
+    fn stream_chunks(
+        &self,
+        encoder: Encoder,
+        has_deadline: bool,
+    ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
+        let state = (self.clone(), encoder);
+        futures::stream::try_unfold(state, move |(store, mut encoder)| async move {
             tokio::task::coop::consume_budget().await;
             if let Ok(chunk) = encoder.encode_next(IoMode::Nonblocking) {
-                return Ok(chunk.map(|chunk| (chunk, encoder)));
+                return Ok(chunk.map(|chunk| (chunk, (store, encoder))));
             }
-            tokio::task::spawn_blocking(move || {
-                Ok((encoder.encode_next(IoMode::Blocking)?).map(|chunk| (chunk, encoder)))
-            })
-            .await
-            .map_err(io::Error::from)?
+            let read = move || (encoder.encode_next(IoMode::Blocking), encoder);
+            let (result, encoder) = match has_deadline {
+                true => store.spawn_read(read).await.ok_or(ReadError::Stalled)?,
+                false => (tokio::task::spawn_blocking(read).await).map_err(io::Error::from)?,
+            };
+            Ok(result?.map(|chunk| (chunk, (store, encoder))))
         })
+    }
+
+    /// Runs `read` on one of tokio's blocking threads. Returns `None` if the disk is stalled.
+    async fn spawn_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (store, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
+        tokio::task::spawn_blocking(move || {
+            if let Ok((sender, value)) = store.read_with_deadline(sender, read, |_, _, _| {}) {
+                let _ = sender.send(value);
+            }
+        });
+        receiver.await.ok()
     }
 
     pub(crate) fn read_file<T>(

@@ -1,9 +1,11 @@
-//! Reads that continue at the store's [`RemoteSource`] where the local copy is missing or corrupt.
+//! Reads that continue at the store's [`RemoteSource`] where the local copy is missing, corrupt or slow.
 
 use std::ops::Range;
 
 use super::BlobStore;
-use crate::{BlobRef, ReadError, RemoteReader, RemoteSource, Segment, SegmentCache, SourceRole};
+use crate::{
+    BlobRef, Diversion, ReadError, RemoteReader, RemoteSource, Segment, SegmentCache, SourceRole,
+};
 
 impl BlobStore {
     /// Must be called once, on the tokio runtime on which `source` is to run.
@@ -44,6 +46,25 @@ impl BlobStore {
     pub fn get_fallback_reader<T>(&self, result: &Result<T, ReadError>) -> Option<&RemoteReader> {
         let is_damaged = matches!(result, Err(ReadError::Missing(_) | ReadError::Corrupt(_)));
         self.get_remote_reader().filter(|_| is_damaged)
+    }
+
+    /// See [`RemoteReader::is_disk_stalled`]. Does not block.
+    pub fn is_disk_stalled(&self) -> bool {
+        (self.get_remote_reader()).is_some_and(RemoteReader::is_disk_stalled)
+    }
+
+    /// Runs `read`, which may block on the disk, and returns `task` with its result. If the disk is
+    /// stalled or `read` misses its deadline, `divert` gets `task` instead, on any thread, and must not block.
+    pub fn read_with_deadline<Task: Send + 'static, T>(
+        &self,
+        task: Task,
+        read: impl FnOnce() -> T,
+        divert: impl FnOnce(Task, &RemoteReader, Diversion) + Send + 'static,
+    ) -> Result<(Task, T), Diversion> {
+        match self.get_remote_reader() {
+            Some(reader) => reader.read_with_deadline(task, read, divert),
+            None => Ok((task, read())),
+        }
     }
 
     /// Like [`Self::read_verified`], for a range within one segment. It may wait for the network.

@@ -1,6 +1,7 @@
 //! Reads the content that the local disk lacks or has corrupted (journal/remote-reads.md). Every such
 //! read passes through a [`RemoteReader`], whatever needs it and wherever the content is.
 
+mod deadline;
 mod read_ahead;
 mod single_flight;
 mod source;
@@ -17,8 +18,11 @@ use tokio::{
     sync::{Semaphore, broadcast},
 };
 
-pub use self::source::{RemoteSource, SourceRole};
-use self::{read_ahead::ReadAheadMarks, single_flight::SingleFlight};
+pub use self::{
+    deadline::Diversion,
+    source::{RemoteSource, SourceRole},
+};
+use self::{deadline::ReadDeadlines, read_ahead::ReadAheadMarks, single_flight::SingleFlight};
 use crate::{
     BlobRef, CacheClass, SEGMENT_SIZE, Segment, SegmentCache, VerifiedSegment,
     blob_store::READ_SIZE, verified_segment::contains_range,
@@ -94,6 +98,7 @@ struct ReaderState {
     queries: SingleFlight<(BlobRef, Range<u64>), bool>,
     query_permits: Semaphore,
     loss_sender: broadcast::Sender<BlobRef>,
+    deadlines: ReadDeadlines,
 }
 
 impl RemoteReader {
@@ -130,6 +135,7 @@ impl RemoteReader {
             query_permits: Semaphore::new(MAX_QUERY_COUNT),
             runtime,
             loss_sender,
+            deadlines: ReadDeadlines::default(),
         }))
     }
 
@@ -305,6 +311,7 @@ impl RemoteReader {
             let result = state.source.fetch_range(segment, unit.range.clone()).await;
             let Some(content) = result.map(Arc::new) else {
                 state.answers.remove(&(segment.blob, 0..segment.blob.size));
+                state.deadlines.record_fetch_failure();
                 let _ = state.loss_sender.send(segment.blob);
                 return None;
             };

@@ -44,6 +44,11 @@ pub trait RemoteSource: Send + Sync + 'static {
         SourceRole::Fallback
     }
 
+    /// Tells whether to read from the source while the local disk is slow.
+    fn can_replace_disk(&self) -> bool {
+        false
+    }
+
     /// Tells whether the store has no copies of its own, so that each miss of its cache is a paid request.
     fn is_metered(&self) -> bool {
         false

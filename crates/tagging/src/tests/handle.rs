@@ -377,10 +377,8 @@ fn disk_thread_wakes_a_memory_thread_for_the_next_sweep() {
     let mut download = SingleDownload::start(&fixture);
     assert_eq!(download.run_until_blocked(0), MIB);
     let (shared, now) = (&download.tagging.shared, Instant::now());
-    (download.tagging)
-        .spawn_threads("tag-memory", 1, |shared| {
-            shared.run_bulk_thread(Queue::Memory)
-        })
+    (download.tagging.shared)
+        .spawn_thread(crate::ThreadRole::Bulk(Queue::Memory))
         .unwrap();
     // The memory thread moves a sweep and goes to sleep without releasing the lock in between.
     let wait_for_disk_sweep = || {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::StreamExt;
+use tokio::sync::oneshot;
 
 use super::Shard;
 use crate::relay::{
@@ -15,7 +16,7 @@ use crate::relay::{
 };
 
 /// While this many batches of lookups run, further lookups collect in the next batch.
-const MAX_LOOKUP_BATCH_COUNT: usize = 4;
+pub(super) const MAX_LOOKUP_BATCH_COUNT: usize = 4;
 
 pub(super) struct PrefetchResult {
     key: ConnectionKey,
@@ -55,7 +56,7 @@ impl Shard {
             } else if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
                 && let Some(batch) = self.engine.take_lookup_batch()
             {
-                // The worker wakes then anyway, so a second attempt saves two wake-ups.
+                // The worker wakes then anyway, so a second attempt saves a wake-up.
                 self.try_lookups(batch, moderation.get_next_read_time(now), now);
             } else {
                 return;
@@ -63,14 +64,28 @@ impl Shard {
         }
     }
 
-    /// Lookups that need the disk wait until `retry_time`, or else run on a blocking thread.
+    /// Lookups that need the disk are prefetched and wait until `retry_time`, or else run on a blocking thread.
+    /// This thread submits no read, since that waits while the disk's queue is full.
     fn try_lookups(&mut self, batch: LookupBatch, retry_time: Option<Instant>, now: Instant) {
         let (results, remainder) = batch.try_run();
         self.engine.complete_lookups(results, now);
-        match (remainder, retry_time) {
-            (Some(batch), Some(time)) => self.deferred_lookups.push_back((time, batch)),
-            (Some(batch), None) => (self.lookups).push(self.runtime.spawn_blocking(|| batch.run())),
-            (None, _) => {}
+        let Some(batch) = remainder else {
+            return;
+        };
+        if let Some(time) = retry_time
+            && let Ok(permit) = self.prefetch_permits.clone().try_acquire_owned()
+        {
+            let prefetch = batch.prepare_prefetch();
+            self.runtime.spawn_blocking(move || {
+                prefetch();
+                drop(permit);
+            });
+            return self.deferred_lookups.push_back((time, batch));
         }
+        let (sender, receiver) = oneshot::channel();
+        self.lookups.push(receiver);
+        self.runtime.spawn_blocking(move || {
+            batch.run(|results, remote_lookups| drop(sender.send((results, remote_lookups))))
+        });
     }
 }

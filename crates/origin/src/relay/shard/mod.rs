@@ -20,7 +20,7 @@ use splitkey_catalog::{Catalog, CatalogState};
 use splitkey_link::{PeerIdentity, RelayStream};
 use tokio::{
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, oneshot, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch},
     task::JoinHandle,
 };
 
@@ -92,10 +92,12 @@ pub(super) struct Shard {
     barrier_start_time: Instant,
     /// Runs `lookups` on its blocking threads.
     runtime: Handle,
-    lookups: FuturesUnordered<JoinHandle<(LookupResults, Vec<RemoteLookup>)>>,
+    lookups: FuturesUnordered<oneshot::Receiver<(LookupResults, Vec<RemoteLookup>)>>,
     /// At most one for each connection.
     remote_lookups: FuturesUnordered<JoinHandle<LookupResults>>,
-    /// Batches whose disk reads the kernel has begun, each with the time of its second attempt.
+    /// One for each blocking thread that submits the disk reads of a deferred batch.
+    prefetch_permits: Arc<Semaphore>,
+    /// Batches whose disk reads are being submitted, each with the time of its second attempt.
     deferred_lookups: VecDeque<(Instant, LookupBatch)>,
     prefetches: FuturesUnordered<JoinHandle<PrefetchResult>>,
     probe_at: Instant,
@@ -146,6 +148,7 @@ impl Shard {
             runtime: Handle::current(),
             lookups: FuturesUnordered::new(),
             remote_lookups: FuturesUnordered::new(),
+            prefetch_permits: Arc::new(Semaphore::new(lookups::MAX_LOOKUP_BATCH_COUNT)),
             deferred_lookups: VecDeque::new(),
             prefetches: FuturesUnordered::new(),
             probe_at: now,

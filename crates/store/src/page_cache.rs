@@ -1,0 +1,30 @@
+//! Asks the kernel's page cache what it holds, without starting a read.
+
+use std::{fs::File, ops::Range, os::fd::AsRawFd};
+
+/// The same on all architectures but Alpha and MIPS. Needs Linux 6.5.
+const SYS_CACHESTAT: libc::c_long = 451;
+
+/// Returns true if some page of `range` is neither cached nor being read. Returns false where the kernel
+/// does not tell.
+#[allow(unsafe_code)]
+pub(crate) fn has_uncached_page(file: &File, range: Range<u64>) -> bool {
+    if range.is_empty() {
+        return false;
+    }
+    let request: [u64; 2] = [range.start, range.end - range.start];
+    let mut page_counts = [0_u64; 5];
+    // SAFETY: the arrays have the layouts of `struct cachestat_range` and `struct cachestat`, and the
+    // kernel uses the pointers only during the call.
+    let result = unsafe {
+        libc::syscall(
+            SYS_CACHESTAT,
+            file.as_raw_fd(),
+            request.as_ptr(),
+            page_counts.as_mut_ptr(),
+            0,
+        )
+    };
+    let page_size = rustix::param::page_size() as u64;
+    result == 0 && page_counts[0] < range.end.div_ceil(page_size) - range.start / page_size
+}
