@@ -80,7 +80,7 @@ the check of the logs' space runs during the comparison, and the count of copies
 
 On one origin, 20 publishers in 20 archives ran at 178 a second after 4,200 publishes (development build), where the rate had fallen to one.
 
-`splitkey-load bench-publish-rate`, 20 publishes a second, one run each on a shared machine. [The manual](../docs/performance.md#publishing) has the last three.
+`splitkey-load bench-publish-rate`, 20 publishes a second, one run each on a shared machine. [The round trips](publish-latency.md), [admission](publish-admission.md) and [claims](claims.md) came later.
 
 | Build | Load average | Publish p99 | Other paths' p99, to that without publishes |
 |---|---|---|---|
@@ -89,4 +89,4 @@ On one origin, 20 publishers in 20 archives ran at 178 a second after 4,200 publ
 
 The loads differ too much to credit the second row to its changes. Two runs at load averages of 275 and 360 collapsed. In the worse one most publishes failed and requests got 503, with no stale response:
 the benchmark starts publishes on time however many are running, and nothing limits those that an origin admits. Where edges closed idle connections, p99 rose to tens of seconds. The guess is that those
-clients reconnected to another region, where one connection cannot carry 31 requests a second.
+clients reconnected to another region, where one connection cannot carry 31 requests a second. That became [H352](bugs/h352-connections-stay-distant.md).
