@@ -72,6 +72,8 @@ def run_round(cluster, generator, counts):
         counts[client].update(
             runs=run in runs_at_kill, failed=has_failed, failed_attempts=len(failed_attempts), old_cuts=len(old_cuts)
         )
+        if has_failed:
+            log_line(client, [line for line in run.read_output().splitlines() if "error" in line][:1])
         if old_cuts or (has_failed and client != "pacman, one mirror"):
             violations.append(f"{client}: cut {old_cuts}\n{run.read_output()[-1500:]}")
         shutil.rmtree(run.directory)

@@ -204,7 +204,7 @@ class SlowDownload:
 
 
 class PipelinedDownload:
-    """A slow download that cannot move, because a second request follows. Its request is incomplete until `finish_request`."""
+    """A slow download that stays with a live origin, because a second request follows. Its request is incomplete until `finish_request`."""
 
     def __init__(self, cluster, path, content):
         self.content, self.outcome, self.finish_event = content, None, threading.Event()
