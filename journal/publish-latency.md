@@ -57,7 +57,14 @@ The likely cause, from the code: a relay thread runs the barrier's driver only w
 then runs it, which adds two wake-ups to each request and queues it behind Raft's work. [A patch](../experiments/read-barrier/owner-in-read-groups.patch) leaves the owner alone in a read group. It passes the regression
 cases of `consensus` and a fault run with regions. On shared cores it gave 1.29 twice, against 1.58 and 0.62 without it, which is noise. It needs three runs on an idle machine.
 
+## 30 minutes
+
+[Both runs](../docs/performance.md#publishing) completed, but on a machine so starved that their latencies say little. No three minutes had a publish p99 under 2 s; the publishers run at the lowest priority.
+The origins' CPU time stayed at 1.7 to 2.3 cores. Their memory grew throughout, by 10 to 30 MiB a minute after the first five, and `catalog/` by about 10 MB a minute. The guess is the page cache,
+which may take 2 GiB; neither had levelled off. The benchmark prints only its first ten failures, so these runs do not show that none of the others was a stale response.
+
 ## Next
 
+- Run both for 30 minutes on an idle machine, and count stale responses apart from other failures.
 - Buckets, and content over 256 KiB, still take the separate requests.
 - A command dials every origin to find the nearest. Remembering it would save seven handshakes and barriers.
