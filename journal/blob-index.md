@@ -48,6 +48,13 @@ The cost is that a vanished file which nobody requests is noticed later: after 1
 
 The review found that a hint is lost when an upload ends after its publication, or when a publication begins and ends between two updates. The cursor and the pass on a shortage cover both.
 
+## Results
+
+At 100 million paths and 10 million blobs, the index takes 46 bytes for each blob, and a rebuild took 588 s on a busy machine. That is about four passes, so sorted runs are the next step: with
+100 million distinct blobs it would be over 30. The origin served throughout. A start with a checkpoint was ready with its first response.
+
+The rebuild first filled the catalog's cache with whatever it had read, which a test of the start noticed. Scans now keep no page.
+
 ## Still proportional to the site
 
 - A start lists the local store once, with 16 bytes for each blob, and the table of packed blobs is in memory.

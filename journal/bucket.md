@@ -51,3 +51,16 @@ The scrub only lists by default. Reading at the local default of 16 MiB/s would 
 
 Two more were found while writing it. A marker named by the cluster's ID let two origins with different buckets both pass the check, since each could
 write it; the name is now random. And `backup` took every blob for lost during an outage of the bucket, because no origin had it on disk.
+
+## Against S3's documentation
+
+Checked against the error list, `DeleteObjects` and `ListObjectsV2`, and the source of `object_store` 0.14.3. No request has gone to Amazon's service.
+
+| Subject | Finding |
+|---|---|
+| `DeleteObjects` reports an absent key as deleted | We took 404 for success ([B360](bugs/b360-delete-answered-with-404.md)) |
+| It takes 1,000 keys, needs `Content-MD5`, and has errors within status 200 | The library handles these. It panics if an error names a key that was not sent |
+| `NoSuchBucket` is 404, like `NoSuchKey` | Damage is recorded only after the marker has been read |
+| A listing has at most 1,000 keys in a page, and a continuation token | The library follows the token. One test has 1,100 keys |
+| Multipart uploads | Not used: the largest PUT has 8 MiB |
+| A key has at most 1,024 bytes | A fuzz target asserts it for every URL that parses |

@@ -74,11 +74,21 @@ thread, and 1.26-1.37 against 1.59-1.77 µs on four. The difference is 1 to 4% o
 
 ## Results
 
-[The manual](../docs/catalog-storage.md#measurements) has the figures for 20 and 50 million paths. 100 million were not run. Memory no longer follows the paths. Two targets are at risk there:
+With `large_catalog` at 20 and 50 million paths, the peak memory was 3.0 and 3.1 GiB, a start with a log to apply took 2.8 and 4.8 s, and a cold lookup 3 and 4 disk reads at the 99th
+percentile. [The manual](../docs/catalog-storage.md#measurements) has the figures of a real origin with 100 million. Its catalog was imported by the build before [the blob index](blob-index.md).
 
-- A start applies up to 1 MiB of log with serial cold reads, which took 3.7 of 4.8 s at 50 million. Parallel reads or a shorter log would cut that.
-- A cold lookup takes 1.6 disk reads on average, but 4 at the 99th percentile, and more just after a start. Each page costs a read of the index and one of the table
-  until the kernel has cached the index. A row number in each pointer would halve that, and make pages differ between origins.
+| Alternating on that origin | Serial reads | A batch's pages read by 8 threads, and the database's indexes preloaded |
+|---|---|---|
+| A start, with 57 lists of 100 changes in the log | 6.2, 7.9, 6.3 s | 3.3, 3.8, 3.0 s |
+| With 57 to 117, in turn | 6.6, 8.0, 10.4 s | 3.2, 5.3, 5.0 s |
+| Median of 12 such lists, a second after the start | 0.125, 0.145, 0.13 s | 0.105, 0.215, 0.145 s |
+
+The two changes were not measured apart. The preload competes for the disk during its first seconds, which may be why the lists gained nothing.
+
+- **A start can exceed 5 s.** The log grows to half of the snapshot file, which had 6.4 MB here and had not been replaced after 129 lists, and 1 s is a sole origin's wait for its recovery. A smaller fraction would make a
+  large import rewrite its batches more often than the present three times. Storing the batches in pages would remove that conflict.
+- **A cold lookup** takes at most three reads only once the cache has the upper pages of the large directories. In the first 1,000, 6,000 and 42,000 lookups, 86%, 94% and 99.3% did. A path here has
+  four pages that may be cold, and a record over 8 KiB takes a further read. Bytes read are no measure of this, because of read-ahead; these are waits in `io_schedule`, from `perf`.
 
 With `--small-catalog-cache`, 30 and 46 faults on three origins repaired 8 pages, and gave no stale or wrong response. No client met an unreadable page in those runs, since the
 workload's paths stay cached; `tests/regressions/storage/test_catalog_on_disk.py` covers that.
@@ -95,4 +105,4 @@ workload's paths stay cached; `tests/regressions/storage/test_catalog_on_disk.py
 ## Not done
 
 - **Open publications** keep their batches and drafts in memory. Storing drafts needs the symlink maps in pages first.
-- **Applying an entry reads its pages one by one**, and barriers wait meanwhile. They could be read in parallel when the entry is appended.
+- **Popular paths** were not compared with release 0.4.0 end to end.

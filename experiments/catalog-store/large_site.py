@@ -5,12 +5,14 @@
 It needs 22 GB in DISK_DIRECTORY, 8 GB in TMPDIR, which should be a tmpfs, and about an hour.
 """
 
+import bisect
 import concurrent.futures
-import math
 import os
 import random
 import re
+import signal
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -59,8 +61,7 @@ def import_site(cluster, source):
             )
 
 
-def read_counter(cluster, file_name, counter_name):
-    [pid] = cluster.list_pids(cluster.origins[0])
+def read_counter(pid, file_name, counter_name):
     return int(
         re.search(
             rf"^{counter_name}:\s+(\d+)",
@@ -71,9 +72,9 @@ def read_counter(cluster, file_name, counter_name):
 
 
 def describe_memory(cluster):
+    [pid] = cluster.list_pids(cluster.origins[0])
     current, peak = (
-        read_counter(cluster, "status", name) / (1 << 20)
-        for name in ("RssAnon", "VmHWM")
+        read_counter(pid, "status", name) / (1 << 20) for name in ("RssAnon", "VmHWM")
     )
     return f"memory {current:.2f} GiB, peak {peak:.2f} GiB"
 
@@ -117,16 +118,29 @@ def measure_restart(cluster, archive_count=ARCHIVE_COUNT):
     )
 
 
-def measure_lookups(cluster, lookup_count, archive_count=ARCHIVE_COUNT):
-    """Counts each 8 KiB, the database's page size, as one read."""
-    connection, read_counts = open_connection(cluster), []
+def measure_lookups(cluster, lookup_count):
+    """Counts the origin's waits for the disk during each lookup."""
+    [pid], path = cluster.list_pids(cluster.origins[0]), cluster.directory / "perf.data"
+    profiler = subprocess.Popen(
+        f"perf record -q -k monotonic -e context-switches -c 1 -g -p {pid} -o {path}".split()
+    )
+    time.sleep(2)
+    connection, start_times = open_connection(cluster), []
     for _ in range(lookup_count):
-        earlier_size = read_counter(cluster, "io", "read_bytes")
-        if look_up_random_path(connection, archive_count) != 304:
+        start_times.append(time.monotonic())
+        if look_up_random_path(connection, ARCHIVE_COUNT) != 304:
             raise RuntimeError("a published path did not get status 304")
-        read_counts.append(
-            math.ceil((read_counter(cluster, "io", "read_bytes") - earlier_size) / 8192)
-        )
+    end_time, read_counts = time.monotonic(), [0] * lookup_count
+    profiler.send_signal(signal.SIGINT)
+    profiler.wait()
+    for event in subprocess.check_output(
+        ["perf", "script", "-i", path, "-F", "time,ip,sym"], text=True
+    ).split("\n\n"):
+        if (
+            "io_schedule" in event
+            and start_times[0] <= (wait_time := float(event.split(":")[0])) <= end_time
+        ):
+            read_counts[bisect.bisect(start_times, wait_time) - 1] += 1
     print(
         f"{lookup_count} lookups: disk reads {describe_values(read_counts)}; {describe_memory(cluster)}",
         flush=True,
@@ -172,5 +186,5 @@ if __name__ == "__main__":
                 measure_change_lists(site, 50)
                 measure_restart(site)
             time.sleep(30)
-            for count in (1000, 10_000):
+            for count in (1000, 5000, 30_000, 5000):
                 measure_lookups(site, count)

@@ -12,6 +12,7 @@ pub use consensus::{
     fetch_awaited_origins, restore_catalog,
 };
 pub use splitkey_pages::{
-    CacheMiss, ReadError, batch_lookups, catch_async_read_error, catch_read_error, read_cached,
+    CacheMiss, HeldPages, ReadError, batch_lookups, catch_async_read_error, catch_read_error,
+    read_cached,
 };
 pub use state::{CatalogState, Command, Outcome, Resolution};

@@ -23,7 +23,7 @@ thread_local! {
     static IS_SCANNING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs `scan`, which reads each page once. Its pages enter the cache only while they evict no others.
+/// Runs `scan`, which reads each page once. Its pages do not enter the cache.
 pub fn scan_pages<T>(scan: impl FnOnce() -> T) -> T {
     struct Guard(bool);
 
@@ -81,9 +81,9 @@ impl Cache {
         }
     }
 
-    /// Tells whether to keep a page of `size` bytes that this thread has read.
-    pub fn admits_page(&self, size: usize) -> bool {
-        !IS_SCANNING.get() || self.size.load(Relaxed) + size <= self.capacity
+    /// Tells whether to keep a page that this thread has read.
+    pub fn admits_page(&self) -> bool {
+        !IS_SCANNING.get()
     }
 
     /// Evicts pages until `added_size` more bytes fit, and counts them.

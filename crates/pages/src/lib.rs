@@ -11,6 +11,7 @@ mod cache;
 mod collection;
 mod database;
 mod encoding;
+mod held_pages;
 mod interruption;
 mod link;
 mod local_cache;
@@ -25,6 +26,7 @@ mod transfer;
 
 pub use cache::scan_pages;
 pub use encoding::Manifest;
+pub use held_pages::HeldPages;
 pub use interruption::{
     CacheMiss, ReadError, catch_async_read_error, catch_read_error, read_cached,
 };

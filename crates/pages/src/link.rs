@@ -12,6 +12,7 @@ use crate::{
     Export, PageHash, PageStore, ReadError,
     cache::CacheSlot,
     encoding::decode_record,
+    held_pages::{find_held_page, record_page},
     interruption::load_or_unwind,
     map::{Page, PageData},
 };
@@ -59,7 +60,7 @@ impl<K: PageData, V: PageData> Slot<K, V> {
         let (page, size) = decode_record::<Page<K, V>>(&record, store)
             .map_err(|cause| ReadError { hash, cause })?;
         let page = Arc::new(page);
-        if !store.cache.admits_page(size) {
+        if !store.cache.admits_page() {
             return Ok(page);
         }
         store.cache.reserve_memory(size);
@@ -176,12 +177,15 @@ impl<K: PageData, V: PageData> Link<K, V> {
     /// Unwinds if the page is unavailable.
     #[inline]
     pub fn get_page(&self) -> Arc<Page<K, V>> {
-        self.get_cached_page().unwrap_or_else(|| self.load_page())
+        let page = self.get_cached_page().unwrap_or_else(|| self.load_page());
+        record_page(|| self.get_hash(), &page);
+        page
     }
 
     #[cold]
     fn load_page(&self) -> Arc<Page<K, V>> {
-        load_or_unwind(|| self.0.load_page())
+        (self.get_hash().and_then(find_held_page))
+            .unwrap_or_else(|| load_or_unwind(|| self.0.load_page()))
     }
 
     /// Copies the page unless this is the only link to it and it has no hash.

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Export, PageStore, PagedMap, SavedManifest, batch_lookups, catch_read_error,
+    Export, HeldPages, PageStore, PagedMap, SavedManifest, batch_lookups, catch_read_error,
     map::page::{MAX_PAGE_LENGTH, compute_rank},
     read_cached, scan_pages,
 };
@@ -169,6 +169,20 @@ fn cache_is_bounded_and_a_miss_does_not_block() {
     assert!(read_cached(|| map.iter().count()).is_err());
     drop((value, map));
     assert_eq!(store.get_statistics().cached_size, 0);
+}
+
+#[test]
+fn repeated_read_finds_its_held_pages_after_their_eviction() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, map) = (open_store(directory.path()), create_map(20_000, 0));
+    store.save_value(&map).unwrap();
+    let pages = HeldPages::record_reads(|| drop(map.get(&1234)));
+    assert_eq!(map.iter().count(), 20_000);
+    let get_value = || read_cached(|| map.get(&1234).as_deref().cloned()).ok();
+    assert_eq!(get_value(), None);
+    let value = pages.serve_reads(|| batch_lookups(get_value));
+    assert_eq!(value, Some(Some(create_value(1234, 0))));
+    assert_eq!(get_value(), None);
 }
 
 #[test]

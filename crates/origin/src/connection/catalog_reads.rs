@@ -1,9 +1,9 @@
 //! Requests whose part of the catalog is not in memory.
 //!
-//! A worker never waits for the disk. A blocking thread repeats the work that has missed, only so that its
-//! pages get into the cache. The worker then tries again with the same state.
+//! A worker never waits for the disk. A blocking thread repeats the work that has missed, only to read its
+//! pages. The worker then tries again with those and the same state.
 
-use splitkey_catalog::{ReadError, catch_read_error};
+use splitkey_catalog::{HeldPages, ReadError, catch_read_error};
 use splitkey_http::ListingBody;
 
 use super::{Context, Established, Transition};
@@ -20,9 +20,9 @@ pub(crate) struct Prefetch {
 
 impl Prefetch {
     /// Blocks.
-    pub fn run(self) -> Result<(), ReadError> {
+    pub fn run(self) -> Result<HeldPages, ReadError> {
         let _permit = self.permit;
-        catch_read_error(self.read)
+        catch_read_error(|| HeldPages::record_reads(self.read))
     }
 }
 

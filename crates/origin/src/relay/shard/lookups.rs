@@ -20,7 +20,8 @@ pub(super) const MAX_LOOKUP_BATCH_COUNT: usize = 4;
 
 pub(super) struct PrefetchResult {
     key: ConnectionKey,
-    has_failed: bool,
+    /// `None` if a page was unreadable.
+    pages: Option<splitkey_catalog::HeldPages>,
 }
 
 impl Shard {
@@ -42,16 +43,18 @@ impl Shard {
             {
                 self.engine.complete_lookups(results, now);
             }
-            while let Poll::Ready(Some(Ok(PrefetchResult { key, has_failed }))) =
+            while let Poll::Ready(Some(Ok(PrefetchResult { key, pages }))) =
                 (self.prefetches).poll_next_unpin(&mut Context::from_waker(&self.waker))
             {
-                self.engine.complete_prefetch(key, has_failed, now);
+                let has_failed = pages.is_none();
+                (pages.unwrap_or_default())
+                    .serve_reads(|| self.engine.complete_prefetch(key, has_failed, now));
             }
             if let Some((key, prefetch)) = self.engine.next_prefetches.pop() {
                 self.prefetches
                     .push(self.runtime.spawn_blocking(move || PrefetchResult {
                         key,
-                        has_failed: prefetch.run().is_err(),
+                        pages: prefetch.run().ok(),
                     }));
             } else if self.lookups.len() < MAX_LOOKUP_BATCH_COUNT
                 && let Some(batch) = self.engine.take_lookup_batch()
