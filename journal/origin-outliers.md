@@ -32,6 +32,20 @@ Edges' reports reach only the status, which needs two edges and a twentieth of t
 - On a starved machine, the trials' own pings stalled and started further trials, which tripled an idle fleet's traffic. Only a link with connections now starts one, and trials back off while most links stall.
 - A relay worker can block on a slow disk, probably in the read-ahead that `preadv2(RWF_NOWAIT)` submits. With 200 ms per read and thousands of cold requests a second it fell silent for over 1.2 s, and edges closed its connections as for a paused origin.
 
+## False verdicts in a busy fleet
+
+With 8 equally busy origins and 300 edges, about 500 verdicts fell evenly on all origins, and 25,000 downloads moved. Six stalls are four times a median of 0 or 1, and with
+thousands of links some have six by chance. The simulation had only tried 0.2% loss. Cells count the workers, of 100, with a confirmed outlier:
+
+| Rule for a confirmation | All links stall for 60 ms at 1, 2, 5% of the pings; in 300 s | For 200 ms at 2% | One link loses 2, 5, 15%; in 10 s |
+|---|---|---|---|
+| Six stalls | 29, 86, 93 | 74 | 50, 99, 100 |
+| They also take a fifth of the trial | 0, 2, 40 | 62 | 44, 99, 100 |
+| Six, plus four times the others' mean | 4, 3, 6 | 2 | 50, 99, 100 |
+| **A fifth of the trial, and six plus three times the mean** | 0, 1, 3 | 2 | 44, 99, 100 |
+
+The fleet's run was not repeated. Five origins and two edges at 400 requests a second had no verdict and no failure in 30 minutes, already with the first rule, at load averages of 130 to 600.
+
 ## Result
 
 `experiments/slow-origins/scenario.py`: five origins of one CPU, two edges, 59 kB packages, 5% on new connections.

@@ -21,8 +21,15 @@ const MIN_STALL_DURATION: Duration = Duration::from_millis(30);
 const LONG_STALL_DURATION: Duration = Duration::from_millis(500);
 /// With this many stalls in a trial, an origin gets no new connections.
 const SUSPECT_STALL_COUNT: u32 = 3;
-/// With this many, it loses its open ones too.
+/// With this many, plus [`BACKGROUND_STALL_FACTOR`] times the others' mean, it loses its open ones too.
 const CONFIRMED_STALL_COUNT: u32 = 6;
+/// Where all links stall now and then, one of them soon has a multiple of the median by chance.
+const BACKGROUND_STALL_FACTOR: u32 = 3;
+/// In that mean, a link counts with at most this many stalls above the median, so that one outlier does
+/// not hide another.
+const MAX_BACKGROUND_EXCESS: u32 = 2;
+/// The stalls of a confirmed outlier take at least this part of the trial.
+const MIN_STALL_TIME_FRACTION: f64 = 0.2;
 /// An outlier is cleared only after this many samples, plus [`STALL_SAMPLE_WEIGHT`] for each stall.
 const MIN_SAMPLE_COUNT: u32 = 5;
 const STALL_SAMPLE_WEIGHT: u32 = 20;
@@ -94,7 +101,12 @@ impl LinkEvidence {
             is_confirmed,
         };
         if self.stall_count >= SUSPECT_STALL_COUNT.max(OUTLIER_FACTOR * stall_count) {
-            let is_confirmed = self.stall_count >= CONFIRMED_STALL_COUNT;
+            let background_counts = (others.iter())
+                .map(|other| other.stall_count.min(stall_count + MAX_BACKGROUND_EXCESS));
+            let margin =
+                BACKGROUND_STALL_FACTOR * background_counts.sum::<u32>() / others.len() as u32;
+            let is_confirmed = self.stall_count >= CONFIRMED_STALL_COUNT + margin
+                && self.stall_time >= trial_age.mul_f64(MIN_STALL_TIME_FRACTION);
             let delay = self.stall_time / self.stall_count;
             return Some(create_verdict(SlowCause::Stalls, delay, is_confirmed));
         }

@@ -147,6 +147,21 @@ fn delays_that_all_links_share_make_no_outlier() {
 }
 
 #[test]
+fn independent_stalls_of_all_links_rarely_make_an_outlier() {
+    for (stall_ratio, milliseconds) in [(0.02, 60), (0.05, 60), (0.02, 200)] {
+        let draw_delay =
+            |_, _, random: &mut SmallRng| milliseconds * u64::from(random.random_bool(stall_ratio));
+        let outlier_count = (0..40)
+            .filter(|seed| Worker::new(*seed).run_until(300.0, draw_delay, Worker::has_outlier))
+            .count();
+        assert!(
+            outlier_count <= 3,
+            "{stall_ratio}, {milliseconds}: {outlier_count}"
+        );
+    }
+}
+
+#[test]
 fn disk_is_slow_only_beside_faster_ones() {
     for (milliseconds, is_slow) in [
         ([200, 0, 0, 0], true),
