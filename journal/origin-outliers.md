@@ -64,3 +64,26 @@ starvation, 24 under loss and 208 with a hanging disk, which `status` had not na
 
 A one-way partition is a silent origin, as before: its open connections are closed after 1.2 s, and their requests in flight fail until the clients repeat them.
 In the simulation, neither pauses of the edge, 0.2% loss on all links for 30 minutes, nor a pause of 1 s of each origin in turn makes an outlier.
+
+## Each slow part at 70% of capacity
+
+One run each, with [disk deadlines](disk-deadlines.md) and before the stricter confirmation, on 10 cores of a busy machine. Capacity is the highest tried arrival rate with a p99 under 50 ms, in steps of a quarter.
+With five origins, the edges and the generator share five cores, so they probably limit it and the origins are less than 70% busy. A first series at 70% of a closed loop's rate had a p99 of 0.4 to 5 s before the fault in most runs, and shows nothing.
+
+| Fault | p99 before, ms | From 5 s | Failed requests | `status` names it after |
+|---|---|---|---|---|
+| **One of five origins, 4,540 requests/s** | | | | |
+| Stopped for 90 ms of each 100 | 47 | 4 | 0 | 1.5 s |
+| 15% loss | 6 | 3 | 21 ([H242](bugs/h242-loss-closes-connections.md)) | 5.1 s |
+| 200 ms for each read | 10 | 3 | 0 | Not within 8 s (B391) |
+| Hanging disk | 4 | 6 | 0 | 3.7 s |
+| One-way partition | 5 | 3 | 160 (H242) | 4.0 s |
+| **One of four edges, 10,588 requests/s, DNS with a TTL of 0** | | | | |
+| Stopped for 90 ms of each 100 | 12 | 10 | 0 | 3.2 s |
+| 15% loss | 134 | 8 | 22 closed, 5 pending | 3.9 s |
+| 200 ms for each read | 177 | 14 | 164 closed, 129 pending (H390) | 2.6 s |
+| Hanging disk | 231 | 8 | 164 reset, 427 pending (H390) | 3.2 s |
+| One-way partition | 7 | 6 | 761 pending | 4.7 s |
+
+The high values before a fault are probably the generator's start on cold edges. p99 covers only completed requests. The generator repeats a closed request, which counts as failed here all the same. "Closed" is a clean close that met a request,
+probably a drain's close of an idle connection. "Pending" ones were still waiting 3 s after the run; nothing can reach a client behind a partitioned edge.

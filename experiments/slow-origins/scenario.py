@@ -5,7 +5,7 @@
 Needs root, the Python packages of tests/regressions, and SPLITKEY naming a release build:
     unshare --net --mount experiments/slow-origins/scenario.py SPLITKEY_LOAD starvation packet-loss
 With --edge-faults, new connections follow the answers of `splitkey dns` at once, as with a TTL of 0.
-Each origin, or then each edge, has one CPU, so that the fleet has a capacity, which a closed loop measures first.
+Each origin, or then each edge, has one CPU, so that the fleet has a capacity, which is measured first.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import collections
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -45,6 +46,7 @@ ORIGIN_SETTINGS = [
     "tagging.memory_cache_size=64MiB",
 ]
 NORMAL_SECONDS, RECOVERY_SECONDS = 4, 5
+MAX_P99_MILLISECONDS = 50
 STEERED_ADDRESS = "127.0.2.1"
 
 
@@ -184,6 +186,25 @@ def measure_fault(
     )
 
 
+def measure_capacity(cluster: Cluster, program: Path) -> float:
+    """Returns the highest tried arrival rate with a p99 under MAX_P99_MILLISECONDS. A closed loop reaches more."""
+    start_load(cluster, program, "--clients=500", "--duration=3s").wait()
+    rate = sum(entry["status"] == 200 for entry in read_history(cluster)) / 3
+    while True:
+        rate *= 0.75
+        start_load(cluster, program, f"--rate={rate:.0f}", "--duration=3s").wait()
+        history = sorted(read_history(cluster), key=lambda entry: entry["start_time"])
+        p99 = compute_p99(
+            [
+                (entry["end_time"] - entry["start_time"]) / 1e3
+                for entry in history[len(history) // 3 :]
+            ]
+        )
+        print(f"p99 at {rate:.0f} requests/s: {p99:.0f} ms", flush=True)
+        if p99 < MAX_P99_MILLISECONDS:
+            return rate
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -204,6 +225,8 @@ def main() -> None:
         help="slow the first of four edges instead",
     )
     arguments = parser.parse_args()
+    # The nodes have their own sessions, so only the clusters' cleanup ends them.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     cpus = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cpus[arguments.origins :])
@@ -245,13 +268,8 @@ def main() -> None:
             cluster.run_command("publish", "--prefetch", corpus)
             pin_nodes(cluster, nodes, cpus)
             if rate is None:
-                start_load(
-                    cluster, arguments.load_program, "--clients=500", "--duration=5s"
-                ).wait()
-                rate = (
-                    arguments.load
-                    * sum(entry["status"] == 200 for entry in read_history(cluster))
-                    / 5
+                rate = arguments.load * measure_capacity(
+                    cluster, arguments.load_program
                 )
                 print(f"{rate:.0f} requests/s")
             measure_fault(

@@ -13,3 +13,16 @@
 | The real rate as the nominal one | 135, 135 | 27, 26 | 2.6, 2.7 |
 | 1 busy second for every origin | 126, 146 | 16, 35 | 2.4, 2.9 |
 | The fix | 131, 143 | 0, 8 | 1.7, 2.3 |
+
+## A prompter measurement
+
+The measurement reached admission after a sample of 500 ms, half a busy second and a tick of 500 ms. A request for a long download now measures the capacity itself while its link's tags are late,
+with the sample in progress, and a tenth of a busy second suffices. Alternating runs of the test's load:
+
+| | Admitted in the first 2 s (three runs) | Longest stall, s (six runs) |
+|---|---|---|
+| Before | 117, 65, 112 | 2.6, 1.3, 2.4, 2.1, 2.0, 2.5 |
+| After | 80, 68, 77 | 1.5, 1.7, 1.4, under 2 twice, 2.4 |
+
+So the case still fails at times. The 60 to 70 downloads of the first second are admitted before any tag is late, and each needs up to 3 s of tags at once. The next step is to count that
+initial debt against the measured rate. The run with 24,000 clients was not repeated.
