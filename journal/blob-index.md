@@ -53,6 +53,9 @@ The review found that a hint is lost when an upload ends after its publication, 
 At 100 million paths and 10 million blobs, the index takes 46 bytes for each blob, and a rebuild took 588 s on a busy machine. That is about four passes, so sorted runs are the next step: with
 100 million distinct blobs it would be over 30. The origin served throughout. A start with a checkpoint was ready with its first response.
 
+A leader's first round of collection took 375 CPU-seconds there, and each later one 4 to 6. Both are about 35 µs for each member, which is looked up at random in the locations and in the index.
+A takedown's objects wait for that first round. Joining the two maps in key order should take a few µs for each member, and is not built. The old round was not measured at this size.
+
 The rebuild first filled the catalog's cache with whatever it had read, which a test of the start noticed. Scans now keep no page.
 
 ## Still proportional to the site

@@ -34,6 +34,13 @@ a response starts only if the region has cached its whole range. Responses that 
 
 Warm `packages` traffic costs what local blobs do, but `long-tail` costs 6 to 14% more at one origin and 18 to 36% more at three. A profile of three origins
 had equal time in the relay threads, and the excess in the control threads: requests that spill to an origin whose own cache lacks the file are fetched from
-its owner. The excess at one origin was not profiled. Each hit opens and closes a file, where a local pack has a cached descriptor, so packs in the cache are the first thing to try.
+its owner.
+
+A profile of one origin showed 3.5% in `open` and `close`, and 1% in the cache's indexes. The cache now keeps its files open. With 1,200 files, three alternating runs took 124, 124 and 114 µs
+for a request before, 108, 117 and 115 after, and 122, 133 and 123 with local blobs. The noise is as large as the gain, and a tail longer than the descriptors gains nothing; only packs in the cache would help that.
+
+At three origins, the 7% of the requests that spilled to a second origin were its first reads of those files. With each cache a tenth of the corpus, nearly even popularity and a raised `bucket_read_rate`,
+most requests miss: 1,245, 1,046 and 1,611 µs against 233, 249 and 260. So a miss costs over 1 ms of CPU, which was not profiled and is the next thing to trace. One run with the default rate had not finished when its time ran out.
+A cached working set within a corpus ten times the cache was not measured, since the generator requests every file.
 
 A cold image that exceeds all caches together is read up to 1.25 times, probably because the tags run further ahead of the edge's fill than the caches reach.
