@@ -77,7 +77,16 @@ The table overstates the gain. Two repetitions on an overloaded machine showed n
 | Least window of 2 MiB | 151; 21.5 | 97.6; 37 |
 | **512 KiB and the initial window** | 144; 22.0 | 98.8; 45 |
 
-So the window is not confirmed as the cause of 0.4.0's doubled p99. That needs an idle machine.
+An idle Zen 3 guest then showed no gain at all, so **the initial window was removed** (commit c2fa1cbb has it). `bench-deployed long-tail --scale 0.5 --duration 3s` on 11 CPUs,
+one build with and without it, median (range) of four alternating rounds:
+
+| | Origin µs per request: with; without | Session p50, ms | Session p99, ms |
+|---|---|---|---|
+| Cold | 248 (218-304); 242 (220-313) | 12.2; 12.2 | 189 (121-244); 129 (73-203) |
+| Light | 189 (186-266); 196 (185-247) | 5.5; 5.4 | 12.2 (11.0-14.1); 13.2 (11.8-14.5) |
+| Heavy | 116 (103-124); 116 (110-120) | 8.4; 8.6 | 57 (51-166); 57 (43-74) |
+
+The cold p99 has [another cause](cold-bursts.md).
 
 ## Congestion control
 

@@ -6,7 +6,7 @@
 - **Cost.** An edge sends an early credit for responses from 512 KiB on, and fewer fills of a slow client overlap. Behind an edge of 0.3.0, a pipeline can wait up to 1 s for a credit. Through the proxy, most pipelined responses cost a round trip to an origin. None of this was measured.
 - **Test.** `no_response_starts_behind_600_kb_that_a_client_does_not_read`; `proxy_starts_a_pipeline_at_once_and_revalidates_responses_that_waited`, now without its delay. `tests/regressions/http_semantics/test_pipelined_response_is_stale.py` passes, but a slow handshake widens the window, so only its open variant `--short` is a case.
 
-The cost was measured later, and short responses got [an initial window of 2 MiB](../pipelines.md#the-initial-window). A response behind a long one did not.
+The cost was measured later. [An initial window of 2 MiB](../pipelines.md#the-initial-window) for short responses gained nothing, and was removed.
 
 ## Limit
 

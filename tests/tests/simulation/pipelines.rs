@@ -111,34 +111,3 @@ fn no_response_starts_behind_600_kb_that_a_client_does_not_read() -> Result<()> 
         Ok(())
     })
 }
-
-#[test]
-fn short_responses_start_without_a_credit_within_the_first_2_mib() -> Result<()> {
-    run_seeds(4, |site, seed| {
-        let mut world = World::start(site, seed, &[1000])?;
-        let client = world.add_client_with_buffer(Mode::Sha1, Vec::new(), 16 << 10)?;
-        (client.is_persistent, client.pipeline_depth) = (true, 20);
-        // The window from the handshake's duration ends with the second credit.
-        for _ in 0..3 {
-            world.clients[0].add_request(Request::for_file(MEDIUM_FILE));
-            world.run_for(15 * SECOND)?;
-        }
-        ensure!(world.clients[0].is_complete());
-
-        world.clients[0].is_stalled = true;
-        world.misses.prefetch_count.set(0);
-        for _ in 0..20 {
-            world.clients[0].add_request(Request {
-                range: 0..200_000,
-                ..Request::for_file(MEDIUM_FILE)
-            });
-        }
-        world.run_for(10 * SECOND)?;
-        let queued_count = world.misses.prefetch_count.get();
-        ensure!(
-            queued_count == 10,
-            "{queued_count} responses wait behind the first"
-        );
-        Ok(())
-    })
-}

@@ -3,9 +3,6 @@
 //! A response that starts early hides the round trips for its tags and its fill behind the
 //! responses ahead of it. But its version is chosen when it starts, so it must not start long
 //! before it is delivered. The window is therefore a duration at the client's recent rate.
-//!
-//! A client without undrained responses has no such rate, and learning it would cost a credit and a
-//! barrier for every few small files. So those have the [`InitialWindow`].
 
 use std::time::Duration;
 
@@ -14,8 +11,6 @@ use splitkey_link::frame::PIPELINE_WINDOW;
 use super::{Context, Established};
 
 const MAX_WINDOW: u64 = 64 << 20;
-/// Less than the sockets between another server and its client may hold.
-pub(super) const INITIAL_WINDOW_LENGTH: u64 = 2 << 20;
 
 /// The bytes per second that a client is assumed to drain until its credits can tell.
 const BURST_RATE: f64 = (64 << 20) as f64;
@@ -26,38 +21,13 @@ pub(super) fn compute_burst_length(round_trip: Duration) -> u64 {
     MAX_BURST_LENGTH.min((BURST_RATE * round_trip.as_secs_f64()) as u64)
 }
 
-/// Lets short responses start without a credit, within the first [`INITIAL_WINDOW_LENGTH`] bytes after
-/// the client had drained everything. Credits do not move it, so a slow client gets it only once.
-#[derive(Default)]
-pub(super) struct InitialWindow {
-    /// Both are lengths of the connection's output.
-    end: u64,
-    response_end: u64,
-}
-
-impl InitialWindow {
-    /// Records a response up to `response_end`. `is_first` tells that all earlier ones are drained.
-    pub fn add_response(&mut self, response_end: u64, is_first: bool) {
-        let start = std::mem::replace(&mut self.response_end, response_end);
-        if response_end > start + PIPELINE_WINDOW {
-            self.end = 0;
-        } else if is_first {
-            self.end = start + INITIAL_WINDOW_LENGTH;
-        }
-    }
-
-    fn has_room(&self) -> bool {
-        self.response_end < self.end
-    }
-}
-
 impl Established {
     /// Whether the responses that the client has not drained leave room for another.
     pub(super) fn has_pipeline_room(&self, context: &Context) -> bool {
         let undrained_length = self.transport.get_undrained_length();
         let is_within_window = |stream| {
             let window = (context.environment.handle).predict_drained_length(stream, context.now);
-            self.unread.initial_window.has_room() || undrained_length < window.min(MAX_WINDOW)
+            undrained_length < window.min(MAX_WINDOW)
         };
         // Without a stream the origin sends each body itself, so no fill could overlap another.
         (undrained_length < PIPELINE_WINDOW

@@ -8,7 +8,7 @@ use splitkey_http::{Body, Request};
 use splitkey_link::frame::{LINK_ID, OriginFrame, PIPELINE_WINDOW};
 use splitkey_store::{BlobRef, RendezvousSeed};
 
-use super::{Context, Environment, Peer, pipeline::INITIAL_WINDOW_LENGTH};
+use super::{Context, Environment, Peer};
 use crate::{
     admission::{ClientShare, estimate_read_cost},
     fill::is_pushable,
@@ -60,10 +60,7 @@ pub(super) fn add_pipelined_lookups(
             return;
         };
         total_size += body.get_length();
-        if total_size > INITIAL_WINDOW_LENGTH
-            || body.get_length() > PIPELINE_WINDOW
-            || request.method != "GET"
-        {
+        if total_size > PIPELINE_WINDOW || request.method != "GET" {
             return;
         }
         if let Body::Blob(blob, _) = body

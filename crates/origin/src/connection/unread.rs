@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use splitkey_http::Body;
 use splitkey_link::digest::Part;
 
-use super::pipeline::InitialWindow;
 use crate::admission::{ClientShare, Reservation, Resource};
 
 /// A typical head with its tag and its queue entries.
@@ -30,7 +29,6 @@ pub(super) struct UnreadResponses {
     unread_memory: Reservation,
     /// The client's share is used up, so its next response waits for a credit.
     is_waiting: bool,
-    pub initial_window: InitialWindow,
 }
 
 /// Returns the bytes that a response with `body` occupies until it is drained. Content is not among
@@ -59,7 +57,6 @@ impl UnreadResponses {
             memory: client.create_reservation(Resource::Memory),
             unread_memory: client.create_reservation(Resource::UnreadResponses),
             is_waiting: false,
-            initial_window: InitialWindow::default(),
         }
     }
 
@@ -89,7 +86,6 @@ impl UnreadResponses {
     /// Records a response that has been drained once the output's length reaches `end`.
     #[inline]
     pub fn add_response(&mut self, end: u64, cost: u64) {
-        (self.initial_window).add_response(end, self.entries.is_empty());
         self.cost += cost;
         match self.entries.back_mut() {
             Some(last) if last.1 < MAX_ENTRY_COST => *last = (end, last.1 + cost),
