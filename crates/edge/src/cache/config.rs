@@ -17,6 +17,12 @@ pub struct CacheConfig {
     /// Memory for verified content, allocated as it is used. Defaults to a quarter of the machine's memory.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub memory_size: ByteSize,
+    /// Touches `memory_size` at the start, in the background, so that fills of large files have no page
+    /// faults. Those are 3% of a cold edge's CPU time, and up to 40% in a guest whose host backs its memory
+    /// lazily. It is off by default because the edge then takes that memory whether it needs it or not.
+    /// Use it on machines that run only the edge. See journal/fill-threads.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub preallocate_memory: bool,
     /// Largest share of each disk for rarely requested segments that this edge keeps for its region.
     pub pooled_percent: u8,
     /// With any of these, the edge carries on without a disk that fails.
@@ -80,6 +86,7 @@ impl Default for CacheConfig {
             memory_size: ByteSize::mib(
                 (system.totalram as u64 * u64::from(system.mem_unit) / 4) >> 20,
             ),
+            preallocate_memory: false,
             pooled_percent: 80,
             extra_disks: Vec::new(),
         }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    io,
     ops::Range,
     sync::{
         Arc, OnceLock,
@@ -11,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use quick_cache::{OptionsBuilder, Weighter};
-use splitkey_link::fill::FillUnit;
+use splitkey_link::fill::{ChunkBuffer, FillUnit};
 use splitkey_store::{BlobRef, Proof};
 
 use super::{
@@ -132,6 +133,8 @@ impl Weighter<ChunkKey, Arc<Chunk>> for ChunkWeighter {
 
 pub(super) struct MemoryTier {
     chunks: quick_cache::sync::Cache<ChunkKey, Arc<Chunk>, ChunkWeighter>,
+    /// The preallocated memory for which no chunk has been inserted yet.
+    reserve_size: AtomicU64,
 }
 
 impl MemoryTier {
@@ -149,7 +152,30 @@ impl MemoryTier {
             Default::default(),
             Default::default(),
         );
-        Self { chunks }
+        Self {
+            chunks,
+            reserve_size: 0.into(),
+        }
+    }
+
+    /// Starts a thread that faults in the tier's capacity as buffers for full chunks.
+    pub fn start_preallocation(&self) -> io::Result<()> {
+        self.reserve_size.store(self.chunks.capacity(), Relaxed);
+        ChunkBuffer::set_reserve_size(self.chunks.capacity());
+        let builder = std::thread::Builder::new().name("cache-prefault".into());
+        builder.spawn(ChunkBuffer::prefault_reserve).map(drop)
+    }
+
+    /// A chunk that is not full is on the heap, so the reserve must give up as much.
+    fn reduce_reserve(&self, size: u64) {
+        let subtract_size = |reserve: u64| (reserve > 0).then(|| reserve.saturating_sub(size));
+        if (self
+            .reserve_size
+            .try_update(Relaxed, Relaxed, subtract_size))
+        .is_ok()
+        {
+            ChunkBuffer::set_reserve_size(self.reserve_size.load(Relaxed));
+        }
     }
 
     /// Looks up a chunk without affecting eviction.
@@ -158,6 +184,7 @@ impl MemoryTier {
     }
 
     pub fn insert_chunk(&self, chunk: Arc<Chunk>) {
+        self.reduce_reserve(ChunkWeighter.weight(&chunk.key, &chunk));
         self.chunks.insert(chunk.key, chunk);
     }
 
@@ -178,6 +205,7 @@ impl MemoryTier {
 
     /// Keeps a quarter of the capacity, which is twice what read-ahead may use.
     pub fn shrink(&self) {
+        self.reduce_reserve(u64::MAX);
         self.chunks.set_capacity(self.chunks.capacity() / 4);
     }
 

@@ -99,8 +99,12 @@ impl Cache {
         let source = Arc::new(source);
         let owners = source.clone();
         let is_owned = move |segment_id| owners.is_regional_owner(segment_id);
+        let memory = Arc::new(MemoryTier::new(config.memory_size.0));
+        if config.preallocate_memory {
+            memory.start_preallocation()?;
+        }
         Ok(Self(Arc::new(Inner {
-            memory: Arc::new(MemoryTier::new(config.memory_size.0)),
+            memory,
             disks: DiskSet::open(directory.into(), config, is_owned)?,
             fetches: Mutex::default(),
             scheduler: Scheduler::new(source.get_hop_budget()).into(),

@@ -775,3 +775,28 @@ async fn record_that_a_predecessor_has_erased_is_not_counted_as_corrupt() {
     let metrics = prometheus::TextEncoder::new().encode_to_string(&prometheus::gather());
     assert!((metrics.unwrap()).contains("splitkey_edge_cache_corrupt_segments_total 0\n"));
 }
+
+fn read_anonymous_mebibytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let (_, fields) = status.split_once("RssAnon:").unwrap();
+    let kibibytes = fields.split_whitespace().next().unwrap();
+    kibibytes.parse::<u64>().unwrap() >> 10
+}
+
+#[tokio::test]
+async fn preallocated_memory_is_taken_at_the_start_and_left_to_a_successor() {
+    let fixture = Fixture::new();
+    let (_, content) = fixture.insert_content(SEGMENT_SIZE / 2);
+    let config = CacheConfig {
+        memory_size: ByteSize::mib(256),
+        preallocate_memory: true,
+        ..Default::default()
+    };
+    let source = CountingSource(fixture.clone());
+    let cache = Cache::open(fixture.get_cache_directory(), &config, source).unwrap();
+    wait_until(|| read_anonymous_mebibytes() >= 256).await;
+    cache.insert_pushed_blob(&content);
+    cache.stop_writing();
+    wait_until(|| read_anonymous_mebibytes() < 128).await;
+    assert_serves(&cache, &content).await;
+}

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
 use super::CHUNK_SIZE;
@@ -20,19 +20,30 @@ use super::CHUNK_SIZE;
 const BUFFER_SIZE: usize = CHUNK_SIZE as usize;
 /// Address space is mapped in regions of this size, which are never unmapped.
 const REGION_SIZE: usize = 64 << 20;
-/// The pages of further free buffers are returned to the kernel.
-const MAX_RESIDENT_COUNT: usize = 64;
+const MIN_RESIDENT_LIMIT: usize = 64;
+const MIN_PAGE_SIZE: usize = 4096;
 
 type Memory = &'static mut [u8];
 
 /// The free buffers.
 struct Pool {
     resident: Vec<Memory>,
+    resident_limit: usize,
     unbacked: Vec<Memory>,
+}
+
+impl Pool {
+    fn take_unbacked(&mut self) -> Memory {
+        if self.unbacked.is_empty() {
+            (self.unbacked).extend(map_region().chunks_exact_mut(BUFFER_SIZE).rev());
+        }
+        self.unbacked.pop().expect("a region has buffers")
+    }
 }
 
 static POOL: Mutex<Pool> = Mutex::new(Pool {
     resident: Vec::new(),
+    resident_limit: MIN_RESIDENT_LIMIT,
     unbacked: Vec::new(),
 });
 
@@ -41,13 +52,28 @@ pub struct ChunkBuffer(Memory);
 
 impl ChunkBuffer {
     pub fn allocate() -> Self {
-        let Pool { resident, unbacked } = &mut *POOL.lock();
-        loop {
-            if let Some(memory) = resident.pop().or_else(|| unbacked.pop()) {
-                return Self(memory);
-            }
-            unbacked.extend(map_region().chunks_exact_mut(BUFFER_SIZE).rev());
+        let mut pool = POOL.lock();
+        Self(pool.resident.pop().unwrap_or_else(|| pool.take_unbacked()))
+    }
+
+    /// Lets the process keep `size` bytes of free buffers in memory.
+    pub fn set_reserve_size(size: u64) {
+        let mut pool = POOL.lock();
+        pool.resident_limit = MIN_RESIDENT_LIMIT.max((size / CHUNK_SIZE) as usize);
+        release_excess(pool);
+    }
+
+    /// Blocks until the free buffers in memory have reached the reserve's size.
+    pub fn prefault_reserve() {
+        let mut pool = POOL.lock();
+        while pool.resident.len() < pool.resident_limit {
+            let memory = pool.take_unbacked();
+            MutexGuard::unlocked(&mut pool, || {
+                (memory.iter_mut().step_by(MIN_PAGE_SIZE)).for_each(|byte| *byte = 0);
+            });
+            pool.resident.push(memory);
         }
+        release_excess(pool);
     }
 
     /// Copies `data` into a buffer if it is a full chunk, and otherwise to the heap.
@@ -75,22 +101,24 @@ fn map_region() -> Memory {
     }
 }
 
+/// Returns to the kernel the pages of the free buffers beyond the limit.
+fn release_excess(mut pool: MutexGuard<'_, Pool>) {
+    while pool.resident.len() > pool.resident_limit
+        && let Some(memory) = pool.resident.pop()
+    {
+        let address = memory.as_mut_ptr().cast();
+        // SAFETY: `memory` is whole pages of a private mapping, and is borrowed exclusively. It reads as zeros afterwards.
+        let discard_pages = || unsafe { madvise(address, BUFFER_SIZE, Advice::LinuxDontNeed) };
+        let _ = MutexGuard::unlocked(&mut pool, discard_pages);
+        pool.unbacked.push(memory);
+    }
+}
+
 impl Drop for ChunkBuffer {
     fn drop(&mut self) {
-        let (memory, mut pool) = (std::mem::take(&mut self.0), POOL.lock());
-        if pool.resident.len() < MAX_RESIDENT_COUNT {
-            return pool.resident.push(memory);
-        }
-        drop(pool);
-        // SAFETY: `memory` is whole pages of a private mapping, and is borrowed exclusively. It reads as zeros afterwards.
-        let _ = unsafe {
-            madvise(
-                memory.as_mut_ptr().cast(),
-                BUFFER_SIZE,
-                Advice::LinuxDontNeed,
-            )
-        };
-        POOL.lock().unbacked.push(memory);
+        let mut pool = POOL.lock();
+        pool.resident.push(std::mem::take(&mut self.0));
+        release_excess(pool);
     }
 }
 
