@@ -15,6 +15,8 @@ use super::{poller::WorkerWaker, shard::Shard, utilization::Utilization};
 /// Above this utilization of any worker, twice as many become active. It is high because much of a
 /// lightly loaded worker's time is the cost of waking up, which shrinks as its turns grow.
 const MAX_UTILIZATION: f64 = 0.85;
+/// A saturated worker cannot measure the demand, and requests queue during each further step.
+const SATURATION_FACTOR: usize = 4;
 /// Workers are merged while the sum of two stays below this.
 const MAX_MERGED_UTILIZATION: f64 = 0.75;
 
@@ -48,7 +50,7 @@ impl Scaling {
             _ if worker_index >= count => {}
             Utilization::Saturated => {
                 self.utilizations[worker_index] = None;
-                count = worker_count.min(2 * count);
+                count = worker_count.min(SATURATION_FACTOR * count);
             }
             Utilization::Mean(utilization) => {
                 self.utilizations[worker_index] = Some(utilization);
@@ -169,10 +171,13 @@ mod tests {
     }
 
     #[test]
-    fn saturation_doubles_the_workers_until_each_has_reported() {
+    fn saturation_quadruples_the_workers_until_each_has_reported() {
+        let mut scaling = Scaling::new(32);
+        let counts = [0; 3].map(|index| scaling.record_utilization(index, Utilization::Saturated));
+        assert_eq!(counts, [4, 16, 32]);
         let mut scaling = Scaling::new(4);
         let counts = [0; 3].map(|index| scaling.record_utilization(index, Utilization::Saturated));
-        assert_eq!(counts, [2, 4, 4]);
+        assert_eq!(counts, [4, 4, 4]);
         let counts =
             [1, 2, 3, 0].map(|index| scaling.record_utilization(index, Utilization::Mean(0.01)));
         assert_eq!(counts, [4, 4, 4, 1]);
