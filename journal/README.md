@@ -42,6 +42,7 @@ seen once) and T (faults of the tests).
 - [Fill that knows distance](fill-placement.md)
 - [The edge's cold path: one scheduler, packs for everything, holders](fill-scheduler.md)
 - [Fill as frames, and one copy in memory](fill-transport.md)
+- [One fill thread, and chunks that are not copied](fill-threads.md)
 - [Hedging as a state machine, and fill units](hedging.md)
 - [Origins name the holder of every segment](segment-holders.md)
 - [Stalls in a cold fill, and after an edge's death](cold-fill-stalls.md)
@@ -55,6 +56,7 @@ seen once) and T (faults of the tests).
 - [Moving downloads, and balancing origins by committed demand](balancing.md)
 - [Which origin takes a connection](origin-choice.md)
 - [Concentrating light load on few origins](concentration.md)
+- [The p99 of cold pipelines](cold-bursts.md)
 - [How an edge finds and leaves a slow origin](origin-outliers.md)
 - [Deadlines for an origin's disk reads](disk-deadlines.md)
 - [A thousand edges without a full mesh](fleet-size.md)

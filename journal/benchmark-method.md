@@ -213,7 +213,7 @@ Commit 5c3053e8 in the run of [performance.md](../docs/performance.md#against-ng
 | Their fill threads | 174 | 233 | 181 |
 | Session p50; p99, ms | 9.5; 31 (30-32) | 16; 73 (72-75) | 9.7; 120 (63-195) |
 
-The 13 to 14% were all in the two ends of fill, and are gone. The commit that caused them was not bisected. The p99 of cold pipelines is not repaired, and is not traced.
+The 13 to 14% were all in the two ends of fill, and are gone. The commit that caused them was not bisected. The p99 of cold pipelines is traced in [cold-bursts.md](cold-bursts.md).
 With warm caches, three rounds of `long-tail` and `packages` on a busy machine showed no difference between the two releases, within ranges of 20% or more.
 
 ### Wrong build profile
