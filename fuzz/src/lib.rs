@@ -13,6 +13,7 @@ mod http_request;
 mod join_token;
 mod manifest;
 mod network_list;
+mod sealed_records;
 mod verified_stream;
 
 pub struct Target {
@@ -31,7 +32,7 @@ macro_rules! list_targets {
     };
 }
 
-pub static TARGETS: [Target; 13] = list_targets!(bucket_key cache_file_name catalog_snapshot change_list cidr_map client_rules expected_cluster frames http_request join_token manifest network_list verified_stream);
+pub static TARGETS: [Target; 14] = list_targets!(bucket_key cache_file_name catalog_snapshot change_list cidr_map client_rules expected_cluster frames http_request join_token manifest network_list sealed_records verified_stream);
 
 #[test]
 fn targets_hold_on_mutations_of_their_seeds() {

@@ -32,7 +32,7 @@ mod resolver;
 mod retransmission;
 pub mod revocation;
 pub mod rpc;
-mod sealed_records;
+pub mod sealed_records;
 mod size;
 pub mod slow_origins;
 mod supervision;
