@@ -460,7 +460,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
 
     fn close_connection(&mut self, index: usize, outcome: Outcome) {
         let mut connection = self.connections.remove(index);
-        connection.leave_release_to_home();
+        // A home that does not answer may never read the `Close`.
+        let link = (connection.route).and_then(|route| self.links.get(route.link_index));
+        if link.is_some_and(|link| link.liveness == Liveness::Responsive) {
+            connection.leave_release_to_home();
+        }
         connection.leave_route(EdgeFrame::Close, &mut self.links);
         connection.end_download(EdgeFrame::Close, &mut self.links);
         if let Some(unreleased) = connection.unreleased.take() {
