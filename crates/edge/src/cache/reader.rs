@@ -30,7 +30,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// These take 5 minutes, which outlasts an outage of all origins.
 const RETRY_COUNT: u32 = 155;
-/// Retries while every origin lacks the blob. They take 5 s, in which an origin can repair it.
+/// Retries while every origin lacks the blob, or it is taken down. They take 5 s, in which an origin can
+/// repair it.
 const MISSING_BLOB_RETRY_COUNT: u32 = 7;
 
 /// Only a client gets retries, and is counted in the hit ratio.
@@ -176,7 +177,9 @@ impl Reader {
             let Err(error) = &result else {
                 return Poll::Ready(result);
             };
-            pending.missing_count += u32::from(error.is_missing);
+            // Only the origin that was serving a taken-down blob still has it, until that process ends.
+            let is_taken_down = self.cache.0.takedowns.find_takedown(self.blob).is_some();
+            pending.missing_count += u32::from(error.is_missing || is_taken_down);
             if self.requester != Requester::Client
                 || pending.missing_count > MISSING_BLOB_RETRY_COUNT
                 || pending.failure_count >= RETRY_COUNT
