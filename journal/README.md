@@ -137,6 +137,7 @@ seen once) and T (faults of the tests).
 - [CI's time, and the regression tests under pytest](ci-time.md)
 - [Tests went on before SIGSTOP had taken effect](test-pause-race.md)
 - [Review of descriptors, the upgrade from 0.2.0 and the changed tests](descriptor-review.md)
+- [Review of open descriptors, sealed links and the handshake's primitives](keys-review.md)
 - [Independent check of release 0.2.0](independent-check-0.2.0.md)
 - [Independent checks of release 0.3.0](independent-check.md)
 - [Independent check of the fixes after release 0.3.0](independent-check-after-0.3.0.md)
