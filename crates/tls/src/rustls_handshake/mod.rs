@@ -182,3 +182,24 @@ impl RustlsHandshake {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openssl::ec::{EcGroup, EcKey};
+
+    use super::*;
+
+    #[test]
+    fn kernel_signer_passes_its_self_test_and_takes_only_p256_keys() {
+        let has_kernels = splitkey_crypto::get_agreement_batch_size() > 1;
+        for (curve, is_expected) in [
+            (Nid::X9_62_PRIME256V1, has_kernels),
+            (Nid::SECP256K1, false),
+            (Nid::SECP384R1, false),
+        ] {
+            let key = EcKey::generate(&EcGroup::from_curve_name(curve).unwrap()).unwrap();
+            let signer = create_kernel_signer(&PKey::from_ec_key(key).unwrap());
+            assert_eq!(signer.is_some(), is_expected, "{curve:?}");
+        }
+    }
+}
