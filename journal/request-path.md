@@ -52,7 +52,9 @@ instructions, which would take 30 µs at two a cycle. So most of the time is sta
 | The session's 1,337 functions next to each other, by `--symbol-ordering-file` | 1.03, 0.97, 0.98 | no: within the noise, and the list would need maintenance |
 | `panic = "abort"` | | no: a miss in the catalog's page cache unwinds |
 | Fat LTO | Not measured | no: the build had not ended after 11 minutes on 32 cores |
-| Profile-guided optimization, again | Not measured: our script merged no profile | no: symbol names depend on `Cargo.lock` and the version, so a committed profile would silently stop matching |
+| Profile-guided optimization, again | Not measured. The first profile was unreadable, and the second build timed out | no: symbol names depend on `Cargo.lock` and the version, so a committed profile would silently stop matching |
+
+To try PGO again: nodes end by `_exit` or a signal, so the profile needs `LLVM_PROFILE_FILE=%p%c.profraw`, `-Cllvm-args=-runtime-counter-relocation` and `-Cllvm-args=-disable-vp`. Without the last, `llvm-profdata` calls it truncated.
 
 ## Allocations
 
@@ -72,6 +74,35 @@ That is about 4% on average, and single runs differ by more. The allocator's fun
 
 It was over 300 ms, and no setting of the origins changed it. The load generator was saturated: it used 4.7 cores on average, bursts are 2.4 times the mean, and it had 8 threads.
 With 16, the p99 of the same build on the same idle machine fell from 324 to 38 ms (one run each). That is now the default. nginx's stays at 319 ms, because the bursts need 7 cores and it has four workers.
+
+That was most of it, but the p99 of heavy load is still above release 0.4.0's. Three rounds of commit 5353089b on an idle Zen 3, with `--scale 0.4 --duration 2s` and thin LTO in 16 units:
+
+| New; 0.4.0 | Origins to nginx | Relay threads, µs per request | Session p50, ms | p99, ms |
+|---|---|---|---|---|
+| `small-files`, light | 1.05-1.25; 0.65-0.79 | 267-282; 389-426 | 4.1-4.4; 4.2-4.5 | 7.5-8.1; 11-12 |
+| `small-files`, heavy | 1.76-1.80; 1.36-1.41 | 143-145; 183-190 | 11-12; 18 | **40-54**; 30-34 |
+| `long-tail`, light | 1.10-1.39; 0.68-0.86 | 112-141; 167-200 | 4.8-5.5; 5.6-6.3 | 11-14; 14-17 |
+| `long-tail`, heavy | 1.90-2.11; 1.28-1.35 | 86-93; 127-129 | 7.4-7.7; 9.2 | **29-37**; 28-30 |
+
+The medians at light load are below 0.4.0's in every round. We did not trace the rest of the p99. The suspect is the start of a burst: workers double only after 20 ms of saturation, and 0.4.0 always ran all of them.
+The relay threads' 143 µs on heavy small files equals the figure before these changes, from a run with 8 client threads. So this CPU, which has no IFMA, shows no gain there.
+
+## What stands in the way
+
+Shares of the relay threads' user time on `small-files` at 6,000 requests a second, on Zen 5. The kernel adds 26 to 36% of all samples in earlier profiles.
+
+| Part | % | Limit |
+|---|---|---|
+| AWS-LC's signature | 11 | The site's key stays on the library |
+| X25519 | 7 | 3.5 with full batches |
+| The rest of the handshake | 23 | rustls's parsing, encoding and key setup, and our PRF |
+| Tags | 10 | A record is serial, and a turn has few |
+| Parsing, lookup, admission and the head | 13 | The path lookup has 3.6, mostly cache misses on boxed keys |
+| Opening the client's records | 3 | AWS-LC's constant-time code |
+| Packing the heads | 1.7 | `lz4_flex` hashes its dictionary for every head |
+
+No change that we found in the last four rows would save more than 1% of an origin. Batches across the shards of a worker would save at most what one shard instead of four does:
+3 to 6% on `long-tail` and 2 to 4% on `small-files` (three simultaneous pairs each), and that raised the median session by 3 to 18%.
 
 ## Not built
 
