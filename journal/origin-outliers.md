@@ -87,3 +87,5 @@ With five origins, the edges and the generator share five cores, so they probabl
 
 The high values before a fault are probably the generator's start on cold edges. p99 covers only completed requests. The generator repeats a closed request, which counts as failed here all the same. "Closed" is a clean close that met a request,
 probably a drain's close of an idle connection. "Pending" ones were still waiting 3 s after the run; nothing can reach a client behind a partitioned edge.
+
+Repeats of the starved origin did not all recover: see [H392](bugs/h392-pings-miss-throttled-origin.md). Of 23 runs, 7 had 1 to 31 closed requests.
