@@ -9,6 +9,7 @@ On a network whose MTU is over 9,000, raise the default in net.ipv4.tcp_rmem to 
 """
 
 import argparse
+import contextlib
 import sys
 import time
 from pathlib import Path
@@ -16,9 +17,11 @@ from pathlib import Path
 import nodes
 import outages
 import package_managers
+from daily import DailyTraffic, run_concurrently
 from faults import record_fault
 from inventory import Inventory
 from monitor import run_monitor
+from phases import print_phases, record_span
 from recording import record_history
 from report import print_report
 from scenarios import SCENARIOS, Workload
@@ -58,6 +61,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--start-time", type=float, default=0, help="wait for this Unix time first"
     )
+    parser.add_argument(
+        "--phase",
+        dest="phase_name",
+        help="record this command's start and end for `phases`",
+    )
+    parser.add_argument(
+        "--site-options",
+        default="",
+        help="of `splitkey-load site`, for the commands of daily traffic",
+    )
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("prepare", help="create the credentials")
     start = commands.add_parser("start", help="start the nodes that are not running")
@@ -69,8 +82,42 @@ def parse_arguments() -> argparse.Namespace:
         help="{site} becomes the machine's SITE",
     )
     start.add_argument("--edge-set", action="append", default=[], metavar="TOML_LINE")
-    commands.add_parser("monitor", help="sample nodes and kernel").add_argument(
+    commands.add_parser("ready", help="wait until the nodes are ready").add_argument(
+        "timeout_seconds", type=float
+    )
+    commands.add_parser("serve", help="wait until the edges serve `/`").add_argument(
+        "timeout_seconds", type=float
+    )
+    commands.add_parser("wait", help="do nothing, as a --phase").add_argument(
+        "seconds", type=float
+    )
+    monitor = commands.add_parser("monitor", help="sample nodes and kernel")
+    monitor.add_argument("seconds", type=int)
+    monitor.add_argument(
+        "--origin-interval",
+        type=int,
+        default=1,
+        help="seconds between reads of an origin's metrics, which cost it CPU time; `report` needs 1",
+    )
+    commands.add_parser("publish-site", help="publish the files of daily traffic")
+    commands.add_parser("update-site", help="replace indexes every 10 s").add_argument(
         "seconds", type=int
+    )
+    commands.add_parser("nginx", help="start nginx with those files on each origin")
+    sessions = commands.add_parser("sessions", help="send daily traffic")
+    sessions.add_argument(
+        "--rate",
+        type=float,
+        help="requests per second of all clients (default: each file once per edge)",
+    )
+    sessions.add_argument(
+        "--nginx", action="append", default=[], metavar="HOST", help="instead of edges"
+    )
+    sessions.add_argument(
+        "load_options", nargs="*", help="of `splitkey-load sessions`, after --"
+    )
+    commands.add_parser("phases", help="print where the time went").add_argument(
+        "phases", nargs="*"
     )
     commands.add_parser("publish", help="publish the corpus").add_argument(
         "version", type=int
@@ -130,6 +177,19 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    time.sleep(max(0, arguments.start_time - time.time()))
+    with contextlib.ExitStack() as stack:
+        if arguments.phase_name:
+            stack.enter_context(
+                record_span(
+                    arguments.phase_name, arguments.host, arguments.output_directory
+                )
+            )
+        run_command(arguments)
+
+
+def run_command(arguments: argparse.Namespace) -> None:
     inventory = Inventory(arguments.inventory, arguments.edges, arguments.regions)
     workload = Workload(
         arguments.scale,
@@ -150,18 +210,20 @@ def main() -> None:
         "prepare",
         "report",
         "events",
+        "phases",
         "plan",
     ):
         if not roles:
             sys.exit(f"--host {arguments.host} is not in {arguments.inventory}")
         data.mkdir(parents=True, exist_ok=True)
-        output.mkdir(parents=True, exist_ok=True)
     own_nodes = [
         node
         for node in inventory.origins + inventory.edges
         if node.machine.host == arguments.host
     ]
-    time.sleep(max(0, arguments.start_time - time.time()))
+    daily = DailyTraffic(
+        arguments.site_options.split(), arguments.seed, credentials, data, output
+    )
     target = getattr(arguments, "target", "")
     selected_nodes = [
         node
@@ -187,7 +249,47 @@ def main() -> None:
                     log_directory=data,
                 )
         case "monitor":
-            run_monitor(inventory, arguments.host, data, output, arguments.seconds)
+            run_monitor(
+                inventory,
+                arguments.host,
+                data,
+                output,
+                arguments.seconds,
+                arguments.origin_interval,
+            )
+        case "ready":
+            for node in own_nodes:
+                url = f"http://127.0.0.1:{node.metrics_port}/ready"
+                nodes.wait_for_url(
+                    url, arguments.timeout_seconds, credentials / "site.pem"
+                )
+        case "serve" if "edge" in roles:
+            urls = [f"https://localhost:{node.https_port}/" for node in own_nodes]
+            run_concurrently(
+                lambda url: nodes.wait_for_url(
+                    url, arguments.timeout_seconds, credentials / "site.pem"
+                ),
+                urls,
+            )
+        case "wait":
+            time.sleep(arguments.seconds)
+        case "publish-site" if "publisher" in roles:
+            daily.publish_site(1)
+        case "update-site" if "publisher" in roles:
+            daily.publish_updates(arguments.seconds)
+        case "nginx" if "origin" in roles:
+            daily.start_nginx()
+        case "sessions" if "client" in roles:
+            daily.send_sessions(
+                arguments.phase_name,
+                inventory,
+                arguments.host,
+                arguments.rate,
+                arguments.nginx,
+                arguments.load_options,
+            )
+        case "phases":
+            print_phases(output, arguments.phases)
         case "publish" if "publisher" in roles:
             workload.publish_corpus(arguments.version, credentials, data, output)
         case "republish" if "publisher" in roles:
@@ -222,9 +324,12 @@ def main() -> None:
             )
             sys.exit(not verification.run_phase(arguments.phase))
         case "warm":
-            for node in own_nodes:
-                if node.region:
-                    workload.warm_edge(f"127.0.0.1:{node.https_port}", credentials)
+            addresses = [
+                f"127.0.0.1:{node.https_port}" for node in own_nodes if node.region
+            ]
+            run_concurrently(
+                lambda address: workload.warm_edge(address, credentials), addresses
+            )
         case "jobs" if "publisher" in roles:
             edge = inventory.edges[0]
             address = f"{edge.machine.host}:{edge.https_port}"

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from inventory import Inventory, Node
 from nodes import fetch_metrics, find_pid
+from usage import UsageSampler, read_rows
 
 KEEPALIVE_INTERVAL_SECONDS = 10
 MACHINE_INTERVAL_SECONDS = 5
@@ -21,6 +22,9 @@ EDGE_METRIC_PREFIXES = (
     "edge_connections",
     "edge_closed_",
     "edge_failover_",
+    "edge_links",
+    "edge_contacts",
+    "edge_slow_origin_",
 )
 TCP_COUNTERS = (
     "RetransSegs",
@@ -42,10 +46,6 @@ def sample_origin(node: Node, data_directory: Path) -> Sample:
         "cpu_seconds": (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK"),
         "resident_bytes": int(fields[23]) * os.sysconf("SC_PAGE_SIZE"),
     }
-
-
-def read_rows(path: str) -> list[list[str]]:
-    return [line.split() for line in Path(path).read_text().splitlines()]
 
 
 def sample_machine(edges: list[Node]) -> Sample:
@@ -83,6 +83,7 @@ def run_monitor(
     data_directory: Path,
     output_directory: Path,
     duration_seconds: int,
+    origin_interval_seconds: int,
 ) -> None:
     """Samples the nodes of `host`, and keeps the paths of an overlay network open."""
     origins, edges = (
@@ -92,13 +93,17 @@ def run_monitor(
     role = next(machine.role for machine in inventory.machines if machine.host == host)
     addresses = [socket.gethostbyname(machine.host) for machine in inventory.machines]
     keepalive_socket = socket.socket(type=socket.SOCK_DGRAM)
+    usage_sampler = UsageSampler()
     for second in range(duration_seconds):
+        append_sample(
+            output_directory / f"{host}.{role}-usage", usage_sampler.take_sample()
+        )
         for address in addresses[
             second % KEEPALIVE_INTERVAL_SECONDS :: KEEPALIVE_INTERVAL_SECONDS
         ]:
             with contextlib.suppress(OSError):
                 keepalive_socket.sendto(b"\0", (address, DISCARD_PORT))
-        for origin in origins:
+        for origin in origins if second % origin_interval_seconds == 0 else []:
             with contextlib.suppress(OSError):
                 append_sample(
                     output_directory / f"{origin.name}.samples",

@@ -1,11 +1,13 @@
 """Creates credentials, and starts, signals and queries this machine's nodes."""
 
 import contextlib
+import http.client
 import os
 import select
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -134,6 +136,19 @@ def pause_node(node: Node, data_directory: Path, seconds: float) -> None:
         os.kill(pid, signal.SIGSTOP)
         time.sleep(seconds)
         os.kill(pid, signal.SIGCONT)
+
+
+def wait_for_url(url: str, timeout_seconds: float, ca_certificate: Path) -> None:
+    context = ssl.create_default_context(cafile=ca_certificate)
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
+        with (
+            contextlib.suppress(OSError, http.client.HTTPException),
+            urllib.request.urlopen(url, timeout=3, context=context),
+        ):
+            return
+        time.sleep(0.2)
+    raise TimeoutError(f"{url} has not returned 200 within {timeout_seconds} s")
 
 
 def is_selected(node: Node, target: str, victims: list[Node]) -> bool:

@@ -84,21 +84,7 @@ class Workload:
             ],
             check=True,
         )
-        start_time = time.time()
-        subprocess.run(
-            ["splitkey", "publish", f"--config={credentials}/admin.toml", tree],
-            check=True,
-        )
-        publish = {
-            "version": version,
-            "start_time": int(start_time * 1e6),
-            "confirmation_time": int(time.time() * 1e6),
-        }
-        with (output_directory / "publishes.jsonl").open("a") as file:
-            print(json.dumps(publish), file=file)
-        print(
-            f"version {version} confirmed at {time.time():.1f}, after {time.time() - start_time:.1f} s"
-        )
+        publish_version(tree, version, credentials, output_directory)
 
     def republish_updates(
         self, duration_seconds: int, credentials: Path, data_directory: Path
@@ -209,6 +195,25 @@ class Workload:
             ]
             with (output_directory / f"{name}.summary").open("w") as summary:
                 subprocess.run(command, stdout=summary, check=True)
+
+
+def publish_version(
+    tree: Path, version: int, credentials: Path, output_directory: Path
+) -> None:
+    start_time = time.time()
+    subprocess.run(
+        ["splitkey", "publish", f"--config={credentials}/admin.toml", tree], check=True
+    )
+    publish = {
+        "version": version,
+        "start_time": int(start_time * 1e6),
+        "confirmation_time": int(time.time() * 1e6),
+    }
+    with (output_directory / "publishes.jsonl").open("a") as file:
+        print(json.dumps(publish), file=file)
+    print(
+        f"version {version} confirmed at {time.time():.1f}, after {time.time() - start_time:.1f} s"
+    )
 
 
 def format_address(edge: Node, client_host: str) -> str:

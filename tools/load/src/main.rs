@@ -13,6 +13,9 @@ use splitkey_load::benchmark::digest::{DigestBenchmarkOptions, run_digest_benchm
 use splitkey_load::benchmark::{
     BenchmarkOptions, failover, fleet, origin, publish, publish_rate, run_benchmark,
 };
+use splitkey_load::generator::sessions::{
+    SessionOptions, WriteSiteOptions, send_sessions, write_site,
+};
 use splitkey_load::generator::{LoadOptions, LoadProcesses, run_child_process};
 use splitkey_load::report::Report;
 use splitkey_load::tag_load;
@@ -44,6 +47,10 @@ enum Command {
         #[command(flatten)]
         options: Box<LoadOptions>,
     },
+    /// Writes the files of one kind of `bench-deployed` traffic, to be published
+    Site(WriteSiteOptions),
+    /// Sends the client sessions of `bench-deployed` to a published site
+    Sessions(SessionOptions),
     /// Merges the JSON reports of several machines
     Merge {
         #[arg(required = true)]
@@ -148,6 +155,8 @@ fn main() -> Result<()> {
             output,
             options,
         } => output.write_report(&run_load(&target, &options)?),
+        Command::Site(options) => write_site(&options),
+        Command::Sessions(options) => send_sessions(&options),
         Command::Merge { reports, output } => {
             output.write_report(&reports.iter().map(read_report).collect::<Result<_>>()?)
         }

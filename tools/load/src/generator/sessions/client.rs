@@ -19,10 +19,11 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::behavior::{MacOffer, Request, Session};
-use super::{SessionLoad, SessionReport};
+use super::{LatestTime, SessionLoad, SessionReport, get_unix_time};
 use crate::generator::batch_reader::BatchReader;
 use crate::generator::download::{PACING_SLACK, RECORDS_PER_YIELD, WrongResponse};
 use crate::generator::{connection::Connection, exchange::Exchange, traffic::create_rng};
+use crate::report::Merge;
 
 const ATTEMPT_COUNT: u32 = 9;
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -60,6 +61,7 @@ struct PendingResponse<'a> {
     /// The version that a 304 confirms.
     cached_version: Option<u32>,
     minimum_version: u32,
+    request_time: LatestTime,
 }
 
 /// The state that the sessions of one thread share.
@@ -103,9 +105,11 @@ impl<'a> SessionClient<'a> {
                 while !remaining.is_empty() {
                     let context = &self.contexts[session.mac_offer as usize];
                     let ssl = create_session(context, &self.load.target.hostname)?;
+                    let connect_time = Instant::now();
                     let connection = Connection::open(address, None, ssl, session.read_rate);
                     let connection = timeout(TIMEOUT, connection);
                     let mut connection = connection.await.context("connect")??;
+                    (self.report.borrow_mut().handshake_time).record(connect_time.elapsed());
                     if uses_batch_reader(session) {
                         connection.batch_reader =
                             BatchReader::from_session(connection.stream.ssl()).map(Box::new);
@@ -118,7 +122,11 @@ impl<'a> SessionClient<'a> {
                 let mut report = self.report.borrow_mut();
                 report.complete_sessions += 1;
                 if session.read_rate.is_none() {
-                    report.session_time.record(scheduled_time.elapsed());
+                    let session_time = scheduled_time.elapsed();
+                    report.session_time.record(session_time);
+                    let start_second = get_unix_time().saturating_sub(session_time).as_secs();
+                    let timeline = &mut report.session_time_timeline;
+                    (timeline.entry(start_second).or_default()).record(session_time);
                 }
                 return;
             };
@@ -142,7 +150,8 @@ impl<'a> SessionClient<'a> {
         pacing_end: Instant,
     ) -> Result<()> {
         let mut pending = VecDeque::new();
-        let mut next_read_time = Instant::now();
+        let handshake_end_time = Instant::now();
+        let mut next_read_time = handshake_end_time;
         let (mut record_count, mut is_closed) = (0, false);
         while !remaining.is_empty() && !is_closed {
             let mut output = String::new();
@@ -158,6 +167,9 @@ impl<'a> SessionClient<'a> {
                 anyhow::Ok(bytes.len())
             });
             let byte_count = (timeout(TIMEOUT, read).await.context("read")?).context("read")??;
+            if record_count == 0 {
+                (self.report.borrow_mut().first_byte_time).record(handshake_end_time.elapsed());
+            }
             record_count += 1;
             if let Some((length, response)) = session.abort_length.zip(pending.front())
                 && response.exchange.verified_bytes >= length
@@ -197,6 +209,7 @@ impl<'a> SessionClient<'a> {
             request,
             cached_version: cached.map(|cached| cached.version),
             minimum_version: self.load.confirmed_version.load(Acquire),
+            request_time: LatestTime(get_unix_time().as_micros() as u64),
         }
     }
 
@@ -257,6 +270,11 @@ impl<'a> SessionClient<'a> {
         let mut report = self.report.borrow_mut();
         report.verified_bytes += exchange.verified_bytes;
         report.complete_responses += 1;
+        if file.kind == FileKind::Index
+            && let Some(version) = exchange.get_version().or(response.cached_version)
+        {
+            (report.last_request_times.entry(version).or_default()).merge(response.request_time);
+        }
         Ok(())
     }
 }

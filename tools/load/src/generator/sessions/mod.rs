@@ -2,17 +2,19 @@
 
 mod behavior;
 mod client;
+mod command;
 mod plan;
 mod site;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow};
 pub use behavior::MacOffer;
 use client::SessionClient;
+pub use command::{SessionOptions, WriteSiteOptions, send_sessions, write_site};
 use futures::stream::{FuturesUnordered, StreamExt};
 pub use plan::Plan;
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,20 @@ use splitkey_harness::Target;
 use tokio::time::{Instant, sleep_until};
 
 use crate::report::{Histogram, Merge, mergeable};
+
+/// Unix microseconds. Merging keeps the later time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LatestTime(u64);
+
+impl Merge for LatestTime {
+    fn merge(&mut self, other: Self) {
+        self.0 = self.0.max(other.0);
+    }
+}
+
+fn get_unix_time() -> Duration {
+    (SystemTime::now().duration_since(UNIX_EPOCH)).unwrap_or_default()
+}
 
 mergeable! {
     pub struct SessionReport {
@@ -36,6 +52,14 @@ mergeable! {
         pub wrong_responses: u64,
         /// From the scheduled start to the last byte. Paced sessions are left out.
         pub session_time: Histogram,
+        /// `session_time` by the Unix second of the scheduled start.
+        pub session_time_timeline: BTreeMap<u64, Histogram>,
+        /// From the start of a connection to the end of its handshake.
+        pub handshake_time: Histogram,
+        /// From the end of a handshake to the first record of the first response.
+        pub first_byte_time: Histogram,
+        /// For each version of the indexes, when the last request that received it was sent.
+        pub last_request_times: BTreeMap<u32, LatestTime>,
         /// Failed connections by error message, retried or not.
         pub errors: BTreeMap<String, u64>,
     }
