@@ -22,10 +22,10 @@ use bytes::Bytes;
 use http::{Request, StatusCode};
 use http_body_util::Limited;
 use hyper::body::{Frame, Incoming, SizeHint};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
 use super::{
@@ -33,8 +33,9 @@ use super::{
     frame_meter::{FrameAccount, FrameMeter},
 };
 use crate::{
-    PeerIdentity, Rate, RateLimiter, Role, ServerStream,
+    PeerIdentity, Rate, RateLimiter, Role, ServerStream, TaskQueue,
     fill::{WriteLimiter, message::SegmentHandler},
+    task_queue::spawn_task,
 };
 
 /// The body of the 404 for an undeclared path. Clients of every release compare it.
@@ -54,6 +55,8 @@ const MAX_FRAME_ALLOWANCE: u32 = 4 * MAX_REQUESTS_PER_CONNECTION;
 
 /// The period at which a connection is checked for a revocation and for stalled responses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// An edge's connection whose requests all wait in their handlers, as polls do, is checked at this period.
+const POLLING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection without requests is checked at this period, and before it reads again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -102,7 +105,7 @@ impl Account {
         }
         oldest.eviction_signal.notify_one();
         let permit = self.connections.clone().acquire_owned();
-        tokio::time::timeout(4 * CHECK_INTERVAL, permit)
+        tokio::time::timeout(2 * POLLING_CHECK_INTERVAL, permit)
             .await
             .ok()?
             .ok()
@@ -158,6 +161,19 @@ impl Connection {
             && (self.exchanges.lock().iter()).all(|exchange| exchange.strong_count() == 0)
     }
 
+    fn get_check_interval(&self) -> Duration {
+        let exchanges = Vec::from_iter(self.exchanges.lock().iter().filter_map(Weak::upgrade));
+        let is_polling = self.peer.role == Role::Edge
+            && !exchanges.is_empty()
+            && (exchanges.iter()).all(|exchange| exchange.progressed_at.lock().is_none())
+            && !self.is_paused();
+        if is_polling {
+            POLLING_CHECK_INTERVAL
+        } else {
+            CHECK_INTERVAL
+        }
+    }
+
     fn has_stalled_response(&self) -> bool {
         let mut exchanges = self.exchanges.lock();
         exchanges.retain(|exchange| exchange.strong_count() > 0);
@@ -193,6 +209,16 @@ async fn wait_for_wake_up() {
     .await
 }
 
+/// Runs each request in the task queue of its connection, if that has one.
+#[derive(Clone)]
+struct RequestExecutor;
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for RequestExecutor {
+    fn execute(&self, future: F) {
+        spawn_task(future).detach();
+    }
+}
+
 pub(crate) struct RpcServer {
     router: Router,
     pub(super) segment_handler: Option<SegmentHandler>,
@@ -203,6 +229,8 @@ pub(crate) struct RpcServer {
     is_revoked: Box<dyn Fn(&PeerIdentity) -> bool + Send + Sync>,
     /// Only the cluster's CA can add a key.
     accounts: Mutex<HashMap<AccountKey, Arc<Account>>>,
+    /// Edges send many short requests, each of which would otherwise wake a second thread.
+    edge_queue: OnceCell<TaskQueue>,
 }
 
 impl RpcServer {
@@ -234,6 +262,7 @@ impl RpcServer {
             entries,
             is_revoked: Box::new(is_revoked),
             accounts: Mutex::default(),
+            edge_queue: OnceCell::new(),
         }
     }
 
@@ -299,6 +328,18 @@ impl RpcServer {
     pub async fn serve_http(
         self: &Arc<Self>,
         peer: PeerIdentity,
+        stream: ServerStream,
+    ) -> anyhow::Result<()> {
+        if peer.role != Role::Edge {
+            return self.clone().run_connection(peer, stream).await;
+        }
+        let queue = (self.edge_queue.get_or_try_init(async || TaskQueue::start())).await?;
+        queue.spawn(self.clone().run_connection(peer, stream)).await
+    }
+
+    async fn run_connection(
+        self: Arc<Self>,
+        peer: PeerIdentity,
         mut stream: ServerStream,
     ) -> anyhow::Result<()> {
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
@@ -310,7 +351,7 @@ impl RpcServer {
         let service = hyper::service::service_fn(|request| {
             self.clone().answer_request(connection.clone(), request)
         });
-        let serving = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+        let serving = hyper::server::conn::http2::Builder::new(RequestExecutor)
             .auto_date_header(false)
             .initial_connection_window_size(window)
             .initial_stream_window_size(window / 2)
@@ -341,7 +382,8 @@ impl RpcServer {
                     serving.as_mut().poll(context)
                 }
             });
-            let check_time = crate::get_next_tick(CHECK_INTERVAL, tokio::time::Instant::now());
+            let check_time =
+                crate::get_next_tick(connection.get_check_interval(), tokio::time::Instant::now());
             if let Ok(result) = tokio::time::timeout_at(check_time, paced_serving).await {
                 tracing::debug!(peer = %peer.name, ?result, "link connection closed");
                 return Ok(());

@@ -30,8 +30,24 @@ pub(crate) struct EvidenceMetrics {
     excluded: IntGaugeVec,
     /// The `region` label of each edge that has series.
     regions: HashMap<String, String>,
-    /// When the byte series with each `edge` and `region` label are removed.
-    byte_series_deadlines: HashMap<[String; 2], Instant>,
+    /// By their `edge` and `region` labels.
+    byte_series: HashMap<[String; 2], ByteSeries>,
+}
+
+struct ByteSeries {
+    /// When the series are removed.
+    deadline: Instant,
+    /// The byte counts and the crash allowance that they show.
+    totals: Option<(ByteCounts, u64)>,
+}
+
+impl ByteSeries {
+    fn new(now: Instant) -> Self {
+        Self {
+            deadline: now + BYTE_SERIES_RETENTION,
+            totals: None,
+        }
+    }
 }
 
 impl EvidenceMetrics {
@@ -73,7 +89,7 @@ impl EvidenceMetrics {
                 &["edge", "region"]
             )?,
             regions: HashMap::new(),
-            byte_series_deadlines: HashMap::new(),
+            byte_series: HashMap::new(),
         })
     }
 
@@ -83,12 +99,14 @@ impl EvidenceMetrics {
         edge: &EdgeStatus,
         counts: Option<&Counts>,
         dns_state: Option<DnsState>,
+        now: Instant,
     ) {
         let labels = [edge.name.as_str(), &edge.region];
         if self.regions.get(&edge.name) != Some(&edge.region) {
             if let Some(region) = self.regions.insert(edge.name.clone(), edge.region.clone()) {
                 self.remove_series(&edge.name, &region);
             }
+            (self.byte_series).insert(labels.map(String::from), ByteSeries::new(now));
             // Prometheus sees the first counts as an increase only if a series starts at zero.
             self.add_counts(labels, &Counts::default());
         }
@@ -99,9 +117,8 @@ impl EvidenceMetrics {
 
     /// Adds byte series with an empty region, unless the edge has some.
     pub fn add_revoked_edge(&mut self, name: &str, now: Instant) {
-        let deadlines = &mut self.byte_series_deadlines;
-        if deadlines.keys().all(|[other_name, _]| other_name != name) {
-            deadlines.insert([name.into(), String::new()], now + BYTE_SERIES_RETENTION);
+        if (self.byte_series.keys()).all(|[other_name, _]| other_name != name) {
+            (self.byte_series).insert([name.into(), String::new()], ByteSeries::new(now));
         }
     }
 
@@ -111,27 +128,30 @@ impl EvidenceMetrics {
         get_totals: impl Fn(&str) -> (ByteCounts, u64),
         now: Instant,
     ) {
-        for (name, region) in &self.regions {
-            let labels = [name.clone(), region.clone()];
-            (self.byte_series_deadlines).insert(labels, now + BYTE_SERIES_RETENTION);
-        }
-        self.byte_series_deadlines
-            .retain(|[name, region], deadline| {
-                let (total_bytes, crash_allowance) = get_totals(name);
-                let totals = ByteKind::LABELS.into_iter().zip(total_bytes);
-                for (kind, total) in totals.chain([(CRASH_ALLOWANCE_LABEL, crash_allowance)]) {
-                    let labels = [name.as_str(), region, kind];
-                    let counter = self.bytes.with_label_values(&labels);
-                    if total < counter.get() {
-                        counter.reset();
-                    }
-                    counter.inc_by(total - counter.get());
-                    if now >= *deadline {
-                        let _ = self.bytes.remove_label_values(&labels);
-                    }
+        self.byte_series.retain(|[name, region], series| {
+            if self.regions.get(name) == Some(region) {
+                series.deadline = now + BYTE_SERIES_RETENTION;
+            }
+            let (total_bytes, crash_allowance) = get_totals(name);
+            let totals = Some((total_bytes, crash_allowance));
+            // Most edges use few origins, and the lookup of a series is slow.
+            if std::mem::replace(&mut series.totals, totals) == totals && now < series.deadline {
+                return true;
+            }
+            let totals = ByteKind::LABELS.into_iter().zip(total_bytes);
+            for (kind, total) in totals.chain([(CRASH_ALLOWANCE_LABEL, crash_allowance)]) {
+                let labels = [name.as_str(), region, kind];
+                let counter = self.bytes.with_label_values(&labels);
+                if total < counter.get() {
+                    counter.reset();
                 }
-                now < *deadline
-            });
+                counter.inc_by(total - counter.get());
+                if now >= series.deadline {
+                    let _ = self.bytes.remove_label_values(&labels);
+                }
+            }
+            now < series.deadline
+        });
     }
 
     /// Removes all but the byte series of revoked and expired edges. `edges` is sorted by name.

@@ -144,7 +144,7 @@ impl Evidence {
             let counts = record.advance_time(now);
             let dns_state = record.dns_states.values().map(|(state, _)| *state).max();
             drop(record);
-            metrics.update_edge(edge, counts.as_ref(), dns_state);
+            metrics.update_edge(edge, counts.as_ref(), dns_state, now);
             counts.inspect(|counts| sums += counts);
         }
         metrics.remove_other_edges(edges);
