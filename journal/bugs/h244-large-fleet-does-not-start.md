@@ -1,5 +1,6 @@
-# H244: 32 origins and 1,000 edges do not start on one machine (open)
+# H244: 1,000 edges kept 32 origins from forming a quorum
 
-- **Symptom:** `scripts/benchmark-fleet-size --origins 32 --edges 1000` failed after 37 s, in one run. The first publish of `splitkey dev` got no answer within 20 s, with 26 of 32 cores busy.
-- **Cause:** not traced. While no origin answers, each edge still [tries every origin](../fleet-size.md).
-- **Test:** none.
+- **Symptom:** on one machine, `splitkey dev` failed. On separate machines the start took 38 s, and a restart of all origins 53 s.
+- **Cause:** an edge without an answer connected to every origin three times over, and polled each five times a second. That saturated the origins' packet processing, recovery needs an answer from every origin, and handshakes that timed out were repeated.
+- **Fix:** [fleet size](../fleet-size.md#the-storm-of-h244).
+- **Test:** `H244`.

@@ -2,7 +2,7 @@
 //! origins' token keys.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     task::Poll,
     time::{Duration, Instant},
@@ -31,7 +31,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     config::EdgeConfig,
-    contacts::{Contacts, HeartbeatOutcome, choose_contacts, sort_by_affinity},
+    contacts::{Contacts, FORWARDER_COUNT, HeartbeatOutcome, choose_contacts, sort_by_affinity},
     token_keys::TokenKeys,
 };
 
@@ -43,6 +43,10 @@ const START_UP_TIME: Duration = Duration::from_secs(5);
 /// The origins that are no contacts are polled in turn, each for this long, so that the contacts cannot
 /// withhold a revocation or a replacement of the cluster even together.
 const VISIT_DURATION: Duration = Duration::from_secs(4);
+/// An edge visits every origin once in this time, unless they are too many for that.
+const VISIT_CYCLE: Duration = Duration::from_secs(120);
+/// Of one round of [`choose_contacts`]'s retries. It allows for a distant origin's handshakes.
+const RETRY_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -163,11 +167,11 @@ impl Control {
             start_time: Instant::now(),
             membership_source: tokio::sync::Mutex::new(()),
             outcomes: watch::Sender::default(),
-            forwarder_names: Mutex::default(),
+            contacts: Mutex::default(),
         });
         // The cluster's first polls must go only to the contacts.
         let mut tasks = HashMap::new();
-        sender.update_tasks(&mut tasks, None);
+        sender.update_tasks(&mut tasks, None, 0);
         let (state, following_sender) = (self.0.clone(), sender.clone());
         splitkey_link::spawn_supervised(async move {
             tokio::join!(
@@ -207,7 +211,7 @@ struct HeartbeatSender {
     membership_source: tokio::sync::Mutex<()>,
     /// By origin name.
     outcomes: watch::Sender<HashMap<String, HeartbeatOutcome>>,
-    forwarder_names: Mutex<BTreeSet<String>>,
+    contacts: Mutex<Contacts>,
 }
 
 /// One for each contact, and one for the origin that is being visited.
@@ -224,39 +228,66 @@ impl HeartbeatSender {
         let first_time =
             tokio::time::Instant::now() + VISIT_DURATION.mul_f64(1.0 + rand::random::<f64>());
         let mut visits = tokio::time::interval_at(first_time, VISIT_DURATION);
-        let mut visit_index = None;
+        let mut retries = tokio::time::interval(RETRY_DURATION);
+        retries.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        retries.reset();
+        let (mut visit_index, mut retry_round) = (None, 0);
         loop {
-            self.update_tasks(&mut tasks, visit_index);
+            self.update_tasks(&mut tasks, visit_index, retry_round);
+            let has_retries = self.contacts.lock().has_retries;
+            if !has_retries {
+                retries.reset();
+            }
+            if (outcomes.borrow().values()).all(|outcome| *outcome != HeartbeatOutcome::Failed) {
+                retry_round = 0;
+            }
             tokio::select! {
                 _ = origins.changed() => {}
                 _ = members.changed() => {}
                 _ = outcomes.changed() => {}
-                _ = visits.tick() => visit_index = Some(visit_index.map_or(0, |index| index + 1)),
+                _ = retries.tick(), if has_retries => retry_round += 1,
+                _ = visits.tick() => {
+                    let first_index = || rand::random::<u16>().into();
+                    visit_index = Some(visit_index.map_or_else(first_index, |index| index + 1));
+                }
             }
         }
     }
 
-    fn update_tasks(self: &Arc<Self>, tasks: &mut OriginTasks, visit_index: Option<usize>) {
+    fn update_tasks(
+        self: &Arc<Self>,
+        tasks: &mut OriginTasks,
+        visit_index: Option<usize>,
+        retry_round: usize,
+    ) {
         let mut origins = self.state.origins.borrow().clone();
         sort_by_affinity(&mut origins, &self.client.credentials().identity().name);
         let edge_count = self.state.members.borrow().len();
         let is_fleet_small = (1..=self.config.max_full_mesh_edges).contains(&edge_count);
-        let Contacts {
-            origins: mut polled,
-            forwarder_names,
-        } = choose_contacts(&origins, &self.outcomes.borrow(), is_fleet_small);
-        *self.forwarder_names.lock() = forwarder_names;
+        let contacts = choose_contacts(
+            &origins,
+            &self.outcomes.borrow(),
+            is_fleet_small,
+            retry_round,
+        );
+        let mut polled = contacts.origins.clone();
+        *self.contacts.lock() = contacts.clone();
         crate::metrics::CONTACTS.set(polled.len() as i64);
         (self.state.contacts)
             .send_if_modified(|contacts| std::mem::replace(contacts, polled.clone()) != polled);
         origins.retain(|origin| !polled.contains(origin));
-        let visit_index = visit_index.and_then(|index| index.checked_rem(origins.len()));
+        let slot_count = VISIT_CYCLE.div_duration_f64(VISIT_DURATION) as usize;
+        let visit_index = visit_index.map(|index| index % slot_count.max(origins.len()));
+        let visit_index = visit_index.filter(|index| *index < origins.len());
         polled.extend(visit_index.map(|index| origins.swap_remove(index)));
         (self.state.cluster)
             .set_skipped_origins(origins.into_iter().map(|origin| origin.name).collect());
         tasks.retain(|origin, _| polled.contains(origin));
         self.outcomes.send_if_modified(|outcomes| {
-            outcomes.retain(|name, _| polled.iter().any(|origin| origin.name == *name));
+            outcomes.retain(|name, _| {
+                contacts.deferred_names.contains(name)
+                    || polled.iter().any(|origin| origin.name == *name)
+            });
             false
         });
         for origin in polled {
@@ -267,12 +298,13 @@ impl HeartbeatSender {
         }
     }
 
-    /// An origin that is no contact may have restarted since its last visit.
+    /// An origin that does not get every heartbeat may have restarted since its last one.
     async fn fetch_demanded_keys(&self) {
         loop {
             self.state.key_demand.notified().await;
             let mut origins = self.state.origins.borrow().clone();
-            origins.retain(|origin| !self.state.contacts.borrow().contains(origin));
+            let contacts = self.contacts.lock().clone();
+            origins.retain(|origin| contacts.is_rotating || !contacts.origins.contains(origin));
             let heartbeats =
                 (origins.iter()).map(|origin| self.send_heartbeat(origin, false, false));
             // Clients choose the tokens, so this has the rate of heartbeats at most.
@@ -302,7 +334,8 @@ impl HeartbeatSender {
                 source_guard = self.membership_source.try_lock().ok();
             }
             let is_outdated = outdated_key_id.is_some() && outdated_key_id == last_key_id;
-            let is_shared = !is_outdated && self.forwarder_names.lock().contains(&origin.name);
+            let is_shared =
+                !is_outdated && self.contacts.lock().forwarder_names.contains(&origin.name);
             let result = (self.send_heartbeat(&origin, source_guard.is_some(), is_shared)).await;
             let (result, outcome) = match result {
                 Ok((key_id, _)) if is_outdated => (Ok(key_id), HeartbeatOutcome::CannotForward),
@@ -335,8 +368,32 @@ impl HeartbeatSender {
             if is_starting {
                 sleep(START_UP_INTERVAL).await;
             } else {
-                // The heartbeats of all edges then share the origin's wake-ups.
-                splitkey_link::wait_for_tick(HEARTBEAT_INTERVAL).await;
+                self.wait_for_next_heartbeat(&origin).await;
+            }
+        }
+    }
+
+    /// Returns at a tick, so that the heartbeats of all edges share the origin's wake-ups. An origin that
+    /// is only visited gets no second heartbeat.
+    async fn wait_for_next_heartbeat(&self, origin: &Endpoint) {
+        let first_tick = splitkey_link::get_next_tick(HEARTBEAT_INTERVAL, self.start_time.into());
+        for tick_count in 1.. {
+            splitkey_link::wait_for_tick(HEARTBEAT_INTERVAL).await;
+            let tick_index =
+                (first_tick.elapsed().div_duration_f64(HEARTBEAT_INTERVAL)).round() as usize;
+            let contacts = self.contacts.lock();
+            let is_due = match contacts
+                .forwarder_names
+                .iter()
+                .position(|name| *name == origin.name)
+            {
+                Some(index) if contacts.is_rotating => {
+                    tick_index % FORWARDER_COUNT == index || tick_count >= FORWARDER_COUNT
+                }
+                _ => contacts.origins.contains(origin),
+            };
+            if is_due {
+                return;
             }
         }
     }

@@ -21,6 +21,10 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(15);
 const PROBE_TICK: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// With more origins than this, an edge starts about one probe in each [`PROBE_SPACING`]. A fleet that
+/// starts, or whose origins restart, would otherwise send ten requests for every pair within seconds.
+const MAX_UNPACED_ORIGIN_COUNT: u32 = 8;
+const PROBE_SPACING: Duration = Duration::from_millis(600);
 
 /// What is known of each origin, by its name. One that has never answered is absent.
 pub(super) type Locality = BTreeMap<String, OriginSite>;
@@ -42,20 +46,30 @@ pub(super) async fn measure_origins(
     let mut tasks = HashMap::new();
     origins.mark_changed();
     while origins.changed().await.is_ok() {
-        let current = origins.borrow_and_update().clone();
+        let mut current = origins.borrow_and_update().clone();
+        // Edges prefer origins in this order.
+        current.sort();
         tasks.retain(|origin, _| current.contains(origin));
+        let compute_delay =
+            |count: u32| PROBE_SPACING * count.saturating_sub(MAX_UNPACED_ORIGIN_COUNT);
+        let min_interval =
+            (MIN_PROBE_INTERVAL + compute_delay(current.len() as u32)).min(MAX_PROBE_INTERVAL);
+        let mut new_count = 0;
         for origin in current {
             tasks.entry(origin).or_insert_with_key(|origin| {
+                new_count += 1;
+                let start_delay = compute_delay(new_count).mul_f64(0.5 + rand::random::<f64>());
                 let prober = Prober {
                     client: client.clone(),
                     origin: origin.clone(),
                     round_trip: distances.get_estimator(origin),
+                    min_interval,
                     has_answered: false,
                     gateways: Gateways::default(),
                     is_settled: false,
                 };
                 AbortOnDropHandle::new(splitkey_link::spawn_supervised(
-                    prober.run(locality.clone()),
+                    prober.run(start_delay, locality.clone()),
                 ))
             });
         }
@@ -66,6 +80,7 @@ struct Prober {
     client: rpc::Client,
     origin: Endpoint,
     round_trip: Arc<MinRoundTrip>,
+    min_interval: Duration,
     has_answered: bool,
     gateways: Gateways,
     /// Whether the origin had measured every edge when it last confirmed `gateways`.
@@ -73,7 +88,8 @@ struct Prober {
 }
 
 impl Prober {
-    async fn run(mut self, locality: watch::Sender<Locality>) {
+    async fn run(mut self, start_delay: Duration, locality: watch::Sender<Locality>) {
+        tokio::time::sleep(start_delay).await;
         let mut interval = MIN_PROBE_INTERVAL;
         loop {
             tokio::time::sleep(interval).await;
@@ -83,8 +99,8 @@ impl Prober {
             }
             let result = tokio::time::timeout(PROBE_TIMEOUT, self.send_probes()).await;
             interval = match result {
-                Ok(Ok(true)) => MIN_PROBE_INTERVAL,
-                _ => MAX_PROBE_INTERVAL.min(interval * 3 / 2),
+                Ok(Ok(true)) => self.min_interval,
+                _ => (interval * 3 / 2).clamp(self.min_interval, MAX_PROBE_INTERVAL),
             };
             locality.send_if_modified(|locality| self.update_locality(locality));
         }

@@ -12,6 +12,7 @@ use super::{
     selection::{Candidate, is_equally_near, rank_origins},
     window::TARGET_UTILIZATION,
 };
+use crate::contacts::select_for_round;
 
 /// An idle edge links to this many usable origins: the first, and spares for failures and bursts.
 const MIN_ORIGIN_COUNT: usize = 4;
@@ -46,11 +47,16 @@ pub(super) struct OriginState {
     pub availability: Availability,
 }
 
-/// Returns each worker's indexes of `origins`.
-pub(super) fn assign_links(worker_count: usize, origins: &[OriginState]) -> Vec<BTreeSet<usize>> {
+/// Returns each worker's indexes of `origins`. `retry_round` selects the further origin to retry.
+pub(super) fn assign_links(
+    worker_count: usize,
+    client_count: usize,
+    origins: &[OriginState],
+    retry_round: usize,
+) -> Vec<BTreeSet<usize>> {
     let min_count = MIN_ORIGIN_COUNT.max(NEAR_LINK_COUNT * worker_count / LINKS_PER_ORIGIN);
-    let mut selected = select_origins(origins, min_count);
-    // While many origins are down, one worker tries the rest, so that their return causes no storm.
+    let mut selected = select_origins(origins, min_count, client_count);
+    // While many origins are down, one worker tries the rest in turn, so that their return causes no storm.
     let mut unusable_count = 0;
     let probed = Vec::from_iter(selected.extract_if(.., |index| {
         let is_usable = origins[*index].availability == Availability::Usable;
@@ -70,13 +76,22 @@ pub(super) fn assign_links(worker_count: usize, origins: &[OriginState]) -> Vec<
         (assign_origins_for_hosts(worker_count, &latencies).into_iter())
             .map(|ranks| BTreeSet::from_iter(ranks.into_iter().map(|rank| selected[rank]))),
     );
-    assignment[0].extend(probed);
+    let is_any_usable = (origins.iter()).any(|origin| origin.availability == Availability::Usable);
+    let (untried, mut retried): (Vec<_>, Vec<_>) =
+        (probed.iter()).partition(|index| origins[**index].availability == Availability::Unknown);
+    if is_any_usable {
+        assignment[0].extend(untried);
+    } else if !probed.is_empty() {
+        // The cluster probably has no quorum, so the untried origins are no better.
+        retried = Vec::from_iter((0..origins.len()).filter(|index| !selected.contains(index)));
+    }
+    assignment[0].extend(select_for_round(&retried, 1, retry_round));
     assignment
 }
 
 /// Returns indexes of `origins` in rank order. An origin with a defect keeps its links, which show
 /// when that ends, but does not count.
-fn select_origins(origins: &[OriginState], min_count: usize) -> Vec<usize> {
+fn select_origins(origins: &[OriginState], min_count: usize, client_count: usize) -> Vec<usize> {
     let candidates = Vec::from_iter(origins.iter().map(|origin| {
         let mut candidate = origin.report.candidate.clone();
         (candidate.evidence.verdict, candidate.demand) = (None, None);
@@ -88,6 +103,8 @@ fn select_origins(origins: &[OriginState], min_count: usize) -> Vec<usize> {
     let tiers = (tier_lengths.into_iter().enumerate())
         .flat_map(|(tier, length)| std::iter::repeat_n(tier, length));
     let (mut missing_count, mut used_tiers) = (min_count as f64, BTreeSet::new());
+    // New links load the origins too. Without this limit, that load makes a large fleet open all links.
+    let mut spare_count = client_count as f64;
     let selected = (ranking.into_iter().zip(tiers)).filter(|&((index, _), tier)| {
         // A second tier serves at once when the first is lost with its region.
         let is_second_tier = used_tiers.len() == 1 && !used_tiers.contains(&tier);
@@ -108,8 +125,14 @@ fn select_origins(origins: &[OriginState], min_count: usize) -> Vec<usize> {
             missing_count -= 1.0;
         }
         if *availability == Availability::Usable {
-            missing_count +=
-                HEADROOM * origin.get_utilization().unwrap_or(1.0) / TARGET_UTILIZATION;
+            missing_count += match origin.get_utilization() {
+                Some(utilization) => {
+                    let count = (HEADROOM * utilization / TARGET_UTILIZATION).min(spare_count);
+                    spare_count -= count;
+                    count
+                }
+                None => HEADROOM / TARGET_UTILIZATION,
+            };
         }
         true
     });
@@ -194,7 +217,7 @@ mod tests {
     }
 
     fn list_links(origins: &[OriginState], worker_index: usize) -> Vec<usize> {
-        Vec::from_iter(assign_links(2, origins).swap_remove(worker_index))
+        Vec::from_iter(assign_links(2, 100, origins, 0).swap_remove(worker_index))
     }
 
     #[test]
@@ -207,6 +230,13 @@ mod tests {
     }
 
     #[test]
+    fn load_adds_no_more_origins_than_the_edge_has_clients() {
+        let origins = create_origins(0.3);
+        let count_origins = |client_count| assign_links(2, client_count, &origins, 0)[1].len();
+        assert_eq!([0, 2, 100].map(count_origins), [5, 7, 32]);
+    }
+
+    #[test]
     fn defective_origins_keep_their_links_but_do_not_count() {
         let mut origins = create_origins(0.0);
         origins[0].availability = Availability::Unusable;
@@ -216,10 +246,13 @@ mod tests {
     }
 
     #[test]
-    fn one_worker_tries_the_further_origins_while_all_are_down() {
+    fn one_worker_tries_the_further_origins_in_turn_while_all_are_down() {
         let mut origins = create_origins(0.0);
         (origins.iter_mut()).for_each(|origin| origin.availability = Availability::Unusable);
-        assert_eq!(list_links(&origins, 0).len(), 32);
+        assert_eq!(list_links(&origins, 0), [0, 1, 2, 3, 4, 5]);
+        let tried_indexes =
+            (0..27).flat_map(|round| assign_links(2, 100, &origins, round).swap_remove(0));
+        assert_eq!(BTreeSet::from_iter(tried_indexes).len(), 32);
         assert_eq!(list_links(&origins, 1), [0, 1, 2, 3, 4]);
         origins[20].availability = Availability::Usable;
         assert_eq!(list_links(&origins, 1), [0, 1, 2, 3, 4, 20]);

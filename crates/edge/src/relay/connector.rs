@@ -138,7 +138,8 @@ pub(super) async fn maintain_links(
     let is_drained = |worker_index: usize| {
         limits.tracker.is_closed() && workers[worker_index].client_count.load(Relaxed) == 0
     };
-    loop {
+    // Edges that start together must not retry the same origin together.
+    for retry_round in usize::from(rand::random::<u16>()).. {
         let is_revoked = credentials.is_own_name_revoked();
         (workers.iter()).for_each(|worker| worker.is_edge_revoked.store(is_revoked, Relaxed));
         let (endpoints, now) = (origins.borrow_and_update().clone(), Instant::now());
@@ -148,7 +149,10 @@ pub(super) async fn maintain_links(
             (all_links.entry(origin).or_insert_with_key(create_links)).update_state(now);
         }
         let states = Vec::from_iter(all_links.values().map(|links| links.state.clone()));
-        let assignment = assign_links(workers.len(), &states);
+        let client_counts = workers
+            .iter()
+            .map(|worker| worker.client_count.load(Relaxed));
+        let assignment = assign_links(workers.len(), client_counts.sum(), &states, retry_round);
         for (index, (origin, OriginLinks { state, tasks })) in all_links.iter_mut().enumerate() {
             for (worker_index, origin_indexes) in assignment.iter().enumerate() {
                 if origin_indexes.contains(&index) && !is_drained(worker_index) {
