@@ -61,10 +61,10 @@ cases of `consensus` and a fault run with regions. On shared cores it gave 1.29 
 
 [Both runs](../docs/performance.md#publishing) completed, but on a machine so starved that their latencies say little. No three minutes had a publish p99 under 2 s; the publishers run at the lowest priority.
 The origins' CPU time stayed at 1.7 to 2.3 cores. Their memory grew throughout, by 10 to 30 MiB a minute after the first five, and `catalog/` by about 10 MB a minute. The guess is the page cache,
-which may take 2 GiB; neither had levelled off. The benchmark prints only its first ten failures, so these runs do not show that none of the others was a stale response.
+which may take 2 GiB; neither had levelled off. The benchmark printed only its first ten failures, so these runs do not show that none of the others was a stale response.
 
 ## Next
 
-- Run both for 30 minutes on an idle machine, and count stale responses apart from other failures.
+- Run both for 30 minutes on an idle machine. The benchmark now counts its failures by kind.
 - Buckets, and content over 256 KiB, still take the separate requests.
 - A command dials every origin to find the nearest. Remembering it would save seven handshakes and barriers.

@@ -2,6 +2,7 @@
 //! unchanged paths and those that have just changed. All files are written under `TMPDIR`.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::PathBuf,
     process::Command,
@@ -35,6 +36,8 @@ const FILE_SIZE: u64 = 2000;
 const CONNECTIONS_PER_EDGE: usize = 8;
 /// A run prints this many lines about the origins' resources.
 const SAMPLE_COUNT: u32 = 10;
+/// Of each kind of failure.
+const MAX_PRINTED_FAILURE_COUNT: usize = 5;
 
 #[derive(clap::Args)]
 pub struct PublishRateOptions {
@@ -74,6 +77,60 @@ struct Publish {
     duration: Duration,
 }
 
+/// The context of an error. The most serious kind is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum FailureKind {
+    StaleResponse,
+    /// Other content, or a status other than 200 and 503.
+    WrongResponse,
+    Rollback,
+    RefusedRequest,
+    /// No complete response.
+    FailedRequest,
+    FailedPublish,
+    /// `--max-running` was reached.
+    SkippedPublish,
+    Sampling,
+    AbortedRun,
+}
+
+impl std::fmt::Display for FailureKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{self:?}")
+    }
+}
+
+/// Error messages by kind.
+#[derive(Default)]
+struct Failures(BTreeMap<FailureKind, Vec<String>>);
+
+impl Failures {
+    /// `default_kind` is for an `error` without a [`FailureKind`] as its context.
+    fn add_error(&mut self, default_kind: FailureKind, error: anyhow::Error) {
+        let kind = error.downcast_ref().copied().unwrap_or(default_kind);
+        self.0.entry(kind).or_default().push(format!("{error:#}"));
+    }
+
+    fn format_counts(&self) -> String {
+        let counts = self.0.iter().map(|(kind, messages)| (kind, messages.len()));
+        let counts = BTreeMap::from_iter(counts);
+        format!("{} failures {counts:?}", counts.values().sum::<usize>())
+    }
+
+    fn check_empty(&self) -> Result<()> {
+        let messages = (self.0.values())
+            .flat_map(|messages| messages.iter().take(MAX_PRINTED_FAILURE_COUNT))
+            .map(String::as_str);
+        ensure!(
+            self.0.is_empty(),
+            "{}\n{}",
+            self.format_counts(),
+            Vec::from_iter(messages).join("\n")
+        );
+        Ok(())
+    }
+}
+
 struct Run<'a> {
     cluster: &'a Cluster,
     options: &'a PublishRateOptions,
@@ -84,7 +141,7 @@ struct Run<'a> {
     confirmed_versions: Vec<AtomicU32>,
     last_confirmed_project: AtomicUsize,
     publishes: Mutex<Vec<Publish>>,
-    failures: Mutex<Vec<String>>,
+    failures: Mutex<Failures>,
     reconnection_count: AtomicUsize,
     running_count: AtomicUsize,
     /// Of the requests for unchanged paths since the last sample.
@@ -261,16 +318,18 @@ impl Run<'_> {
     fn run_publishers(&self) {
         let (start_time, rate) = (Instant::now(), self.options.rate);
         scope(|scope| {
-            scope.spawn(|| self.record_failure(self.print_samples()));
+            scope.spawn(|| self.record_failure(FailureKind::Sampling, self.print_samples()));
             for version in 1..=(self.options.duration.as_secs_f64() * rate) as u32 {
                 let time = start_time + Duration::from_secs_f64(f64::from(version) / rate);
                 sleep(time - Instant::now());
                 scope.spawn(move || {
                     let running_count = self.running_count.fetch_add(1, SeqCst);
-                    self.record_failure(match running_count < self.options.max_running {
+                    let result = match running_count < self.options.max_running {
                         true => self.publish_release(version, time),
-                        false => Err(anyhow!("{running_count} publishes are still running")),
-                    });
+                        false => Err(anyhow!("{running_count} publishes are still running")
+                            .context(FailureKind::SkippedPublish)),
+                    };
+                    self.record_failure(FailureKind::FailedPublish, result);
                     self.running_count.fetch_sub(1, SeqCst);
                 });
             }
@@ -299,33 +358,36 @@ impl Run<'_> {
             let load_average = fs::read_to_string("/proc/loadavg")?;
             println!(
                 "  until {:.0?}: p99 of publishes {:.2?}, of other paths {:.2?}; origins {:.2} cores, at most {} MiB; \
-                 {} failures so far; load average {}",
+                 {} so far; load average {}",
                 index * interval,
                 get_percentile(&publish_times, 99.0),
                 get_percentile(&request_times, 99.0),
                 (cpu_time - previous_cpu_time).div_duration_f64(interval),
                 max_memory >> 20,
-                self.failures.lock().len(),
+                self.failures.lock().format_counts(),
                 load_average.split(' ').next().unwrap_or_default(),
             );
         }
         Ok(())
     }
 
-    fn record_failure(&self, result: Result<()>) {
-        self.failures
-            .lock()
-            .extend(result.err().map(|error| format!("{error:#}")));
+    fn record_failure(&self, default_kind: FailureKind, result: Result<()>) {
+        if let Err(error) = result {
+            self.failures.lock().add_error(default_kind, error);
+        }
     }
 
     fn read_version(client: &mut Client, path: &str) -> Result<u32> {
         let response = client.get(path, &[])?;
+        let kind = match response.status {
+            503 => FailureKind::RefusedRequest,
+            _ => FailureKind::WrongResponse,
+        };
         ensure!(
             response.status == 200,
-            "{path} has status {}",
-            response.status
+            anyhow!("{path} has status {}", response.status).context(kind)
         );
-        Ok(identify_version(path, 0, &response.body)?)
+        identify_version(path, 0, &response.body).context(kind)
     }
 
     /// Calls `send_request` at random times, `rate` times a second. A request that an earlier one
@@ -355,10 +417,11 @@ impl Run<'_> {
                 client = self.cluster.connect(edge_index, Mode::Sha256)?;
                 result = send_request(&mut client);
             }
-            if result.is_err() {
+            let has_failed = result.is_err();
+            self.record_failure(FailureKind::FailedRequest, result);
+            if has_failed {
                 client = self.cluster.connect(edge_index, Mode::Sha256)?;
             }
-            self.record_failure(result);
             let time = start_time.elapsed();
             times.push(time);
             record_time(time);
@@ -372,7 +435,7 @@ impl Run<'_> {
         let path = self.get_archive(index) + &Self::get_static_path(index);
         ensure!(
             Self::read_version(client, &path)? == 0,
-            "{path} has changed"
+            anyhow!("{path} has changed").context(FailureKind::WrongResponse)
         );
         Ok(())
     }
@@ -386,7 +449,8 @@ impl Run<'_> {
         let version = Self::read_version(client, &path)?;
         ensure!(
             version >= expected,
-            "STALE: {path} has version {version}, after {expected} was confirmed"
+            anyhow!("{path} has version {version}, after {expected} was confirmed")
+                .context(FailureKind::StaleResponse)
         );
         Ok(())
     }
@@ -555,18 +619,12 @@ impl Run<'_> {
              {verdict_count} verdicts of a slow origin"
         );
         self.print_origins()?;
-        self.record_failure(self.check_rollback());
-        let failures = self.failures.lock();
+        self.record_failure(FailureKind::Rollback, self.check_rollback());
         println!(
-            "{} archives: publish p99 {publish_time:.2?}; request p99 {:.2} times that without publishes; {} failures",
+            "{} archives: publish p99 {publish_time:.2?}; request p99 {:.2} times that without publishes; {}",
             self.archive_count,
             request_time.div_duration_f64(baseline_time),
-            failures.len()
-        );
-        ensure!(
-            failures.is_empty(),
-            "{}",
-            failures[..failures.len().min(10)].join("\n")
+            self.failures.lock().format_counts()
         );
         Ok(())
     }
@@ -600,7 +658,10 @@ fn run_archives(options: &PublishRateOptions, archive_count: usize) -> Result<()
         running_count: AtomicUsize::new(0),
         recent_request_times: Mutex::default(),
     };
-    run.measure_all()
+    // An error that ends the run early must not hide the failures before it.
+    let result = run.measure_all();
+    run.record_failure(FailureKind::AbortedRun, result);
+    run.failures.into_inner().check_empty()
 }
 
 pub fn run_publish_rate(options: &PublishRateOptions) -> Result<()> {
@@ -612,4 +673,23 @@ pub fn run_publish_rate(options: &PublishRateOptions) -> Result<()> {
         "each number of archives must be from 1 to {STATIC_FILE_COUNT}"
     );
     (options.archive_counts.iter()).try_for_each(|count| run_archives(options, *count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stale_response_is_reported_among_many_other_failures() {
+        let mut failures = Failures::default();
+        assert!(failures.check_empty().is_ok());
+        for _ in 0..100 {
+            failures.add_error(FailureKind::FailedRequest, anyhow!("timeout"));
+        }
+        let error = anyhow!("/a has version 1").context(FailureKind::StaleResponse);
+        failures.add_error(FailureKind::FailedRequest, error);
+        let report = failures.check_empty().unwrap_err().to_string();
+        let expected = "101 failures {StaleResponse: 1, FailedRequest: 100}\nStaleResponse: /a has version 1\n";
+        assert!(report.starts_with(expected), "{report}");
+    }
 }
