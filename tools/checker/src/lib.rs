@@ -190,7 +190,7 @@ fn check_exchange(
     if matches!(response.status, 200 | 206)
         && exchange.client != ClientKind::DigestGet
         && (response.last_modified.is_none()
-            && !withheld_dates.allows_missing_date(exchange.request_time, response.head_time)
+            && !withheld_dates.allows_missing_date(exchange, response.head_time)
             || response.cache_control.as_deref() != Some(cache_control))
     {
         add_violation(

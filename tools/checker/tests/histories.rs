@@ -384,6 +384,33 @@ fn date_may_be_withheld_only_just_after_an_hour_of_dates_and_then_matches_none()
 }
 
 #[test]
+fn date_is_withheld_only_from_a_path_that_changes_faster_than_the_clock() {
+    const LAST_GENERATION: u64 = 4000;
+    let create_history = |interval: u64, path: &'static str| {
+        let writes = (3..=LAST_GENERATION).flat_map(|generation| {
+            let (time, mut plan) = (
+                1000 + generation * interval,
+                create_plan(generation, Some(generation as u32)),
+            );
+            if let Event::Plan { changes, .. } = &mut plan {
+                changes.remove("pool/b");
+            }
+            let outcome = WriteOutcome::Confirmed(generation);
+            [plan, create_write(time..time, generation, outcome)]
+        });
+        let version = if path == "pool/a" { LAST_GENERATION } else { 2 };
+        let time = 2000 + LAST_GENERATION * interval;
+        let read = create_edited_read(time, version as u32, |exchange, response| {
+            (exchange.request.path, response.last_modified) = (path.into(), None);
+        });
+        Vec::from_iter(writes.chain([read]))
+    };
+    assert_violations(create_history(50_000, "pool/a"), &[]);
+    assert_violations(create_history(50_000, "pool/b"), &[Validators]);
+    assert_violations(create_history(1_000_000, "pool/a"), &[Validators]);
+}
+
+#[test]
 fn restored_path_keeps_its_date() {
     let create_history = |date| {
         [
