@@ -31,3 +31,5 @@ A command loses if another changes what it has compared. `rollback` and `publish
 
 A `--delete` whose scan takes over 10 minutes with a warm hash cache still loses. A credential can delay the publishes that overlap its prefixes by 10 minutes for each of its 64 claims;
 it could already make them lose every race. Continuous `remove` commands can still starve a rollback.
+
+[A review](short-publish-review.md) found four bugs in the waits.

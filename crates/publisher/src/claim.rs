@@ -1,6 +1,6 @@
 //! The claim with which an attempt keeps other publishes from its paths (journal/claims.md).
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use splitkey_admin_api::publishing::{GetFormatVersion, ReleaseClaim, RenewClaim};
 use splitkey_catalog::state::{
@@ -14,7 +14,7 @@ use super::{Plan, PublishError, Result, Session};
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(super) struct Claim {
-    /// For the attempt. Its base generation is that of the grant.
+    /// For the attempt. Its base generation is that of the grant, if it has one.
     pub id: PublicationId,
     /// A task, because a scan blocks the command's own thread.
     renewals: JoinHandle<()>,
@@ -46,12 +46,14 @@ pub(super) fn list_claimed_paths(plan: &Plan, prefix: &CatalogPath) -> SubtreeSe
 
 impl Claim {
     /// Waits for the earlier claims of `paths`. Returns `None` if the site has no claims or too many.
-    /// `known_generation` is any that the site has reached.
+    /// `known_generation` is any that the site has reached. After `grant_timeout` it returns a claim that is still
+    /// queued, which blocks every publish but those with the earlier claims.
     pub async fn acquire(
         session: &Session,
         known_generation: u64,
         prefix: &CatalogPath,
         paths: &SubtreeSet,
+        grant_timeout: Duration,
     ) -> Result<Option<Self>> {
         if session.call(GetFormatVersion {}).await? < FormatVersion::SEVENTH {
             return Ok(None);
@@ -64,10 +66,12 @@ impl Claim {
             prefix: prefix.clone(),
             paths: paths.iter().cloned().collect(),
         };
+        let start = Instant::now();
         let base_generation = loop {
             match session.call(request.clone()).await {
                 Ok(Some(generation)) => break generation,
-                Ok(None) => {}
+                Ok(None) if start.elapsed() < grant_timeout => {}
+                Ok(None) => break session.read_base_generation().await?,
                 Err(PublishError::Rejected(Rejection::Refused(_))) => return Ok(None),
                 Err(error) => return Err(error),
             }

@@ -41,6 +41,9 @@ const MAX_JOINED_REPLICATION: Duration = Duration::from_secs(2);
 const MIN_ATTEMPT_COUNT: usize = 5;
 /// Later attempts claim their paths.
 const MAX_UNCLAIMED_ATTEMPT_COUNT: usize = 2;
+/// A removal, hold or rollback can be urgent, so it waits only this long for the earlier claims. The timeout doubles
+/// with each further loss, so that it gets its turn in a long queue of short claims too.
+const INITIAL_GRANT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Other publishes do not wait for a longer upload, unless the command has given way to them before.
 const MAX_CLAIMED_UPLOAD_SIZE: u64 = 16 << 20;
 const CONFLICT_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -113,6 +116,7 @@ pub async fn publish_plan(
         request,
         opened_ids: Vec::new(),
         losses: Losses::default(),
+        has_failed_condition: false,
         claim: Mutex::default(),
         has_released_for_upload: false.into(),
         uploaded_count: 0.into(),
@@ -127,7 +131,7 @@ pub async fn publish_plan(
         }
         match (result, delays.next()) {
             (Err(PublishError::Conflict { .. }), Some((delay, attempt_count)))
-                if options.if_generation.is_none()
+                if !publication.has_failed_condition
                     && (attempt_count < MIN_ATTEMPT_COUNT
                         || start.elapsed() <= session.timeout) =>
             {
@@ -161,6 +165,8 @@ struct Publication<'a> {
     /// Attempts that lost a conflict stay open, so that their uploads remain reserved.
     opened_ids: Vec<PublicationId>,
     losses: Losses,
+    /// `--if-generation` did not match. Any other conflict can be due to a claim, and is no verdict on it.
+    has_failed_condition: bool,
     claim: Mutex<Option<Claim>>,
     has_released_for_upload: AtomicBool,
     uploaded_count: AtomicUsize,
@@ -235,7 +241,12 @@ impl Publication<'_> {
         };
         let claim = match paths.zip(self.request.prefix.as_ref()) {
             Some((paths, prefix)) => {
-                Claim::acquire(session, losses.generation, prefix, &paths).await?
+                let exponent = losses.count.saturating_sub(MAX_UNCLAIMED_ATTEMPT_COUNT);
+                let grant_timeout = match self.request.is_archive {
+                    true => Duration::MAX,
+                    false => INITIAL_GRANT_TIMEOUT * 2u32.saturating_pow(exponent as u32),
+                };
+                Claim::acquire(session, losses.generation, prefix, &paths, grant_timeout).await?
             }
             None => None,
         };
@@ -263,12 +274,14 @@ impl Publication<'_> {
         }
     }
 
-    async fn check_expected_generation(&self, planner: Planner<'_>) -> Result<()> {
+    async fn check_expected_generation(&mut self, planner: Planner<'_>) -> Result<()> {
         let prefix = self.request.prefix.as_ref();
-        match self.options.if_generation {
+        let result = match self.options.if_generation {
             Some(expected) => planner.check_unchanged_since(expected, prefix).await,
             None => Ok(()),
-        }
+        };
+        self.has_failed_condition = result.is_err();
+        result
     }
 
     /// After a failure, the uploads stay reserved for a retry while the origins have room for them.

@@ -8,6 +8,8 @@ from pathlib import Path
 import h2.connection
 import h2.events
 
+from regressions.support.case import require_condition
+
 
 def create_tls_context(config_path):
     directory, credentials = Path(config_path).parent, tomllib.loads(Path(config_path).read_text())["credentials"]
@@ -78,3 +80,12 @@ class PublisherConnection:
         except OSError:
             pass
         return None, b""
+
+
+def renew_claim(cluster, path):
+    """Creates or renews the claim with nonce 1, of `path`, which has no leading slash. It expires after 15 s."""
+    request = encode_integers(0, 1) + encode_bytes(path) + encode_integers(1) + encode_bytes(path)
+    connection = PublisherConnection(cluster.origins[0], create_tls_context(cluster.admin_config))
+    with connection.stream:
+        status, reply = connection.call_route("renew-claim", request)
+    require_condition(status == 200 and reply[:2] == b"\0\1", f"the claim was not granted: {status} {reply!r}")

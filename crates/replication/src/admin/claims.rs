@@ -64,7 +64,8 @@ impl Context {
         };
         let nonces = state.list_blocking_claims(id);
         drop(state);
-        let _ =
-            (states.wait_for(|state| !nonces.iter().any(|nonce| state.has_claim(*nonce)))).await;
+        let _ = (states
+            .wait_for(|state| !nonces.iter().any(|nonce| state.has_claimed_paths(*nonce))))
+        .await;
     }
 }

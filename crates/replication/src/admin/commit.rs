@@ -29,7 +29,9 @@ const MAX_COMMIT_DELAY_SECONDS: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct CommitQueue {
-    pub(super) admission: Admission,
+    publish_admission: Admission,
+    /// Removals, holds, takedowns and rollbacks can be urgent, so they do not queue behind publishes.
+    urgent_admission: Admission,
     /// These locks order the commits that wait for the clock in catalog format 6. Each author has one position
     /// at a time.
     author_locks: parking_lot::Mutex<HashMap<String, Arc<Mutex<()>>>>,
@@ -37,6 +39,14 @@ pub(crate) struct CommitQueue {
 }
 
 impl CommitQueue {
+    /// `is_archive` is true for the publish of a directory.
+    pub(super) fn get_admission(&self, is_archive: bool) -> &Admission {
+        match is_archive {
+            true => &self.publish_admission,
+            false => &self.urgent_admission,
+        }
+    }
+
     async fn acquire_locks(&self, author: &str) -> impl Send {
         let author_lock = Arc::clone(self.author_locks.lock().entry(author.into()).or_default());
         (
@@ -178,9 +188,14 @@ pub(super) async fn commit_with_state(
     let read_clocks = CommitBuilder::read_clocks(replicator);
     let ((), builder, ()) = tokio::try_join!(count_copies, read_clocks, replication.map(Ok))?;
     let mut request = builder.build_request(state, commit, peer).await;
-    if let Some(generation) =
-        propose_commit(replicator, peer, request.clone(), view.voters_version).await?
-    {
+    let admission = replicator.0.commit_queue.get_admission(can_upload);
+    let propose_request = async |request| {
+        let _permit = admission
+            .acquire_permit(peer.map_or("", |peer| &peer.name))
+            .await;
+        propose_commit(replicator, peer, request, view.voters_version).await
+    };
+    if let Some(generation) = propose_request(request.clone()).await? {
         return Ok(generation);
     }
     let author = provenance.map_or("", |provenance| &provenance.author);
@@ -191,9 +206,7 @@ pub(super) async fn commit_with_state(
             .wait_for_next_date(&*catalog.read_barrier().await?, &mut request)
             .await;
         request.time = builder.get_commit_time();
-        if let Some(generation) =
-            propose_commit(replicator, peer, request.clone(), view.voters_version).await?
-        {
+        if let Some(generation) = propose_request(request.clone()).await? {
             return Ok(generation);
         }
     }
@@ -206,11 +219,7 @@ async fn propose_commit(
     request: CommitRequest,
     voters_version: u64,
 ) -> Result<Option<u64>, RequestError> {
-    let (catalog, queue) = (&replicator.0.catalog, &replicator.0.commit_queue);
-    let _permit = queue
-        .admission
-        .acquire_permit(peer.map_or("", |peer| &peer.name))
-        .await;
+    let catalog = &replicator.0.catalog;
     let command = replicator.create_commit_command(peer, request);
     match catalog.propose_for_voters(command, voters_version).await? {
         Err(Rejection::DateLimitReached) => Ok(None),

@@ -76,8 +76,12 @@ impl Context {
         )))
     }
 
-    pub(super) async fn admit_publication(&self) -> Result<Permit, Rejection> {
-        let admission = &self.replicator.0.commit_queue.admission;
+    pub(super) async fn admit_publication(&self, begin: &BeginScoped) -> Result<Permit, Rejection> {
+        let admission = self
+            .replicator
+            .0
+            .commit_queue
+            .get_admission(begin.is_archive);
         admission.admit_publication(&self.peer.name).await
     }
 
@@ -173,7 +177,7 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
     .is_some();
     let _permit = match is_renewal {
         true => None,
-        false => Some(context.admit_publication().await?),
+        false => Some(context.admit_publication(&request).await?),
     };
     if request.is_archive {
         (context.replicator.0.catalog.check_reserved_log_space(false)).await?;
@@ -185,7 +189,7 @@ pub(super) async fn begin_staged(context: Context, request: BeginStaged) -> Repl
     context
         .wait_for_claims(request.begin.id, &context.create_staged_begin(&request)?)
         .await;
-    let _permit = context.admit_publication().await?;
+    let _permit = context.admit_publication(&request.begin).await?;
     context.check_space_for_begin(&request).await?;
     context
         .propose(context.create_staged_begin(&request)?)

@@ -47,7 +47,7 @@ pub(super) async fn publish_small(context: Context, request: PublishSmall) -> Re
     context
         .wait_for_claims(request.staged.begin.id, &begin)
         .await;
-    let _permit = context.admit_publication().await?;
+    let _permit = context.admit_publication(&request.staged.begin).await?;
     // The separate requests cost several times as much, so an election alone must not lead to them.
     let Some(leader) = wait_for_leader(replicator).await else {
         return Ok(None);
@@ -109,7 +109,9 @@ pub(super) async fn publish_forwarded(
         grant: forwarded.grant,
         ..context.peer
     };
-    let _permit = context.admit_publication().await?;
+    let _permit = context
+        .admit_publication(&forwarded.request.staged.begin)
+        .await?;
     run_publication(&context, forwarded.request).await
 }
 

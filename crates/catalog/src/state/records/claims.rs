@@ -15,7 +15,7 @@ use crate::state::{
 
 /// A claim ends this long after its last renewal.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
-/// A claim of any path ends this long after its grant, so that it delays others no longer.
+/// A claim loses its paths within this time of its grant. If it ended, its next renewal would create it again.
 const MAX_CLAIM_DURATION: Duration = Duration::from_mins(10);
 /// Bytes of one claim's paths. Past this, their parents stand for them.
 pub const MAX_CLAIM_SIZE: usize = 12 << 10;
@@ -69,8 +69,12 @@ impl CatalogState {
         !self.records.claims.is_empty()
     }
 
-    pub fn has_claim(&self, nonce: u128) -> bool {
+    pub(in crate::state) fn has_claim(&self, nonce: u128) -> bool {
         self.records.claims.iter().any(|claim| claim.nonce == nonce)
+    }
+
+    pub fn has_claimed_paths(&self, nonce: u128) -> bool {
+        (self.records.claims.iter()).any(|claim| claim.nonce == nonce && !claim.paths.is_empty())
     }
 
     /// Tells whether the claim of `nonce` waits for an earlier one.
@@ -167,8 +171,8 @@ impl CatalogState {
             });
         }
         let grant = *claim.grant.get_or_insert(Grant { generation, time });
-        if !claim.paths.is_empty() {
-            claim.expiry = claim.expiry.min(grant.time + MAX_CLAIM_DURATION);
+        if claim.expiry > grant.time + MAX_CLAIM_DURATION {
+            claim.paths = Arc::default();
         }
         Ok(grant.generation)
     }

@@ -100,7 +100,7 @@ fn overlapping_claims_are_granted_in_order_and_end_with_their_commits() {
 }
 
 #[test]
-fn claim_ends_without_renewals_and_after_its_longest_duration() {
+fn claim_ends_without_renewals_and_blocks_nothing_after_its_longest_duration() {
     let mut state = build_state(&["d/a=1"]);
     state.renew_claim_of(1, "d").unwrap();
     state.advance_by(Duration::from_secs(14));
@@ -109,11 +109,14 @@ fn claim_ends_without_renewals_and_after_its_longest_duration() {
     assert!(!state.has_claims());
 
     state.renew_claim_of(2, "d").unwrap();
-    let renewals = (0..100).take_while(|_| {
+    for seconds in (10..1000).step_by(10) {
         state.advance_by(Duration::from_secs(10));
-        state.has_claim(2) && state.renew_claim_of(2, "d").is_ok()
-    });
-    assert_eq!(renewals.count(), 60);
+        state.renew_claim_of(2, "d").unwrap();
+        // A renewal lasts 15 s, so the one at 580 s is the last that ends within 10 minutes.
+        let is_blocked = !state.clone().can_commit(3, "d/a=2", "d/a", true);
+        assert_eq!(is_blocked, seconds <= 580, "after {seconds} s");
+        assert_eq!(state.has_claimed_paths(2), is_blocked, "after {seconds} s");
+    }
 }
 
 #[test]
