@@ -49,3 +49,47 @@ each connection was checked for revocation and stalls every 250 ms. One without 
 
 With 16 origins and 200 edges an idle origin took 0.043 cores. The restart is no cheaper than before, because edges try every origin while none answers.
 The time to serve includes the script's own requests, and was 31 s in a run at a load of 115 to 190. Aligning the probes of distance and the polls for takedowns with other timers came later, and was not measured.
+
+## The idle fleet
+
+On [separate machines](where-the-time-goes.md), 300 idle edges cost each of 8 origins 0.10 cores: half of all origin CPU time on daily traffic. An edge sent about 8 requests a second: 3 heartbeats, 2.5 for visits, 1 for distances and 1.7 polls.
+
+| Change | Control threads of an origin, cores |
+|---|---|
+| None | 0.094, 0.090, 0.088 |
+| Heartbeats rotate over the forwarders; a visit has one heartbeat, and all visits take two minutes (edges alternated, against the same origins) | 0.060, 0.064, 0.066 |
+| Also: edges' requests run in a task queue, connections that only hold polls are checked each second, and unchanged byte series are skipped (one run, on the same machines with other commits too) | 0.044 |
+
+The three changes of the last row were not measured apart. Rotation delays an edge's view of the membership by up to 2 s more. With 8 origins, three contacts that all withhold a revocation can now do so for two minutes instead of 20 s, as with 32.
+
+## The storm of H244
+
+1,000 edges on 150 guests, and 32 origins in two regions. One run each. A guest's tunnel saturates at an estimated 20,000 packets a second, so four origins on one are a harsh stand-in for one overloaded machine.
+
+| Feedback | Change |
+|---|---|
+| While heartbeats failed, all 32 origins were contacts | Three, and two more that change every 2 s |
+| One worker tried all origins | Five, and one more that changes every 0.5 s |
+| Link handshakes raised the origins' utilization, for which edges opened more links | Load adds at most one origin for each client |
+| Five probes of the distance for every pair within two seconds, after each start | With over eight origins, one probe each 0.6 s |
+
+| | An origin per machine: before | After | Four per machine: before | First two changes, development build | All |
+|---|---|---|---|---|---|
+| All edges are ready after the start, s | 8.4 | 9.2 | 38 | 42 | 11 |
+| All serve after a restart of all origins, s | 3.2 | 2.5 | 53 | 64 | **over 64** |
+| All serve after the loss of a region, s | 1.2 | 0.7 | | | |
+| Origin cores in the 20 s after the start; the restart | 0.47; 0.48 | 0.33; 0.27 | | | |
+| Origins' MB/s while all are down; after the restart | 20; 198 | 5; 110 | | | |
+| Origin cores in the 15 s after the region's return | 0.47 | 0.14 | | | |
+| Contacts while all are down; links after the restart | 32; 64 | 5; 35 | 32; 60 | 5; 55 | 5; 36 |
+| Idle origin 60 to 80 s after the start, under `perf`, cores | 0.14 | 0.12 | | | |
+
+The restarts with four origins per machine include the script's kill of one region after 30 s. In the last columns, origins have thin LTO and edges do not.
+
+**The idle target of 0.1 cores is missed.** Two minutes after a start, without a profiler, the 32 origins took 0.116 on average (0.070 to 0.182), and 11 took under 0.1.
+Probes of distance are then the most frequent request: 133 a second on each origin, beside 31 heartbeats. Taking distances from the relay's pings, for linked origins only, would remove most.
+
+**Wrong guesses.** Fewer attempts were expected to be enough. They gave a restart of 4.4 s with 42 edges on each of 24 machines, but there the edges' own tunnels limit the storm, and the old build started in 3 s too. The start improved only with the other two changes and an optimized build, which were not measured apart.
+
+**What remains (H300).** Edges still open about 35 links where 10 would do, probably because the ranking changes while latencies settle. Under congestion, forwarders report origins as unreached, which adds contacts, and a link that is silent for 1.2 s is replaced by a new handshake.
+Next: one budget for all of an edge's new connections, no replacement of a silent link without clients, and an origin that accepts no edges before it has a quorum.

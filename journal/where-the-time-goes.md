@@ -62,9 +62,50 @@ The control threads answer about 310 requests of edges a second on each origin, 
 No session failed. The wait is for the tunnel of the origins that edges fill first, not for their cores: an origin reports its CPU time and uplink, but not its packet rate.
 
 300,000 requests a second that start at once from idle, a sixth on new connections*, did not recover in 17 s. Each waiting client opens another connection, all origins reach `admission.max_connections` with their relay threads at 2.6 of 8 cores,
-and 2.4 million handshakes are reset. 99.5% completed, with a p50 of 1 s.
+and 2.4 million handshakes are reset (H301). 99.5% completed, with a p50 of 1 s.
 
 ### Mistakes
 
 - The first cluster's daily phases sent nothing: a wrapper passed `--seed` twice, and the rehearsal had not used that wrapper.
 - Edges whose data directories had been deleted refused a newly bootstrapped cluster. That is their purpose: they keep its identity beside their credentials.
+
+## Second table: commit 43f584d8 with the changes of [fleet size](fleet-size.md#the-idle-fleet)
+
+The same layout on other machines, whose origins lost 1.1 of 8 cores to other guests instead of 0.2. Compare CPU time, not latency. No response was wrong or stale, and no session failed.
+
+| Phase | Half, 90%, last | Limit | Requests: p50, p99 | Computing, sending, disk, waiting | Why the last were last |
+|---|---|---|---|---|---|
+| Start of the fleet | 6.1, 9.0, 9.2 s; origins 2.8 s | 3.3 s | | Not summed | As before |
+| Publish of 1.8 GB; of 4 GB | 17.1 s; 27.4 s | 9 s; 20 s | | Origins 4, 21, 0, 75% | Not examined |
+| Cold daily traffic | 29.8, 30.6, 40.9 s | 60 or 300 ms | Session 141 ms, 2.8 s | Origins 1, 7, 0, 92% | Mirror scans |
+| Every edge loads the tree | 30.9, 35.3, 36.6 s | 16 s | 1,309 of 4,800 pipelines were closed and resumed | Edges 8, 50, 2, 40% | No tail |
+| Warm daily traffic | 29.7, 30.2, 39.3 s | 40 or 200 ms; 20 or 100 ms | Handshake 54, 274 ms; first byte 35, 193 ms; session 119 ms, 2.4 s | Origins 1, 8, 0, 91% | Mirror scans |
+| The same from nginx | 29.9, 32.0, 60.2 s | The same | 48, 324 ms; 24, 168 ms; 118 ms, 3.0 s | 1, 10, 0, 89% | Large files over 100 ms |
+| The leader is killed, and an origin paused | 39.8, 40.5, 49.6 s | The same | 65, 754 ms; 50, 209 ms; 152 ms, 2.3 s. 33 of 11,696 sessions reconnected | Origins 1, 8, 0, 91% | Mirror scans |
+| 500,000 downloads at 4 Mbit/s, through edges that move no content (`tag-load`) | 479,000 admitted; 234 GB/s | Offered 250 GB/s | Longest stall 3.5 s | Origins 72, 13, 0, 15% | The slowest origin took 41,700 of its 62,500, and refused the rest |
+
+| | First table | Second |
+|---|---|---|
+| Idle origin, cores | 0.103 | 0.062 |
+| Warm daily, GB per origin CPU-s; nginx | 0.91; 0.94 | **1.11**; 0.95 |
+| The same: GB; CPU-s | 42.6; 46.8 | 47.6; 42.8 |
+| Cold daily | 0.75 | 0.81 |
+| Every edge loads the tree | 2.2 | 2.3 |
+| 500,000 downloads, seconds 40 to 70 | | 4.8 delivered, 10.6 tagged |
+| µs per request at 25,000; 100,000; 200,000 a second | 251; 153; 136 | 190; 118; 95 |
+| Session p50 at those rates, ms | 299; 463; 1,393 | 291; 696; 1,114 |
+
+The second warm run drew more large files, and most of its cost does not follow bytes. At the first run's bytes it would give about 1.0.
+The peak with real edges and the burst of 300,000 requests a second were not repeated.
+
+## What stands in the way of twice the limit
+
+| Part | From the limit | Measurement | Next step |
+|---|---|---|---|
+| Daily GB per origin CPU-second | 5.6 times | Of 42.8 CPU-s, tags take 7.2. Relay threads take 16.0 (280 µs per request, with 3,300 sleeps a second in all), control 12.9, barriers 3.2 and consensus 2.6. The idle fleet alone is 15.8 | One stream per contact instead of five kinds of poll, and distances from the relay's pings. The rest is the cost of waking: 1,750 requests a second do not keep one core warm |
+| Latency at high request rates | 3 to 12 times | The busiest origin's tunnel thread is 90% busy while its relay threads use 2 of 8 cores | Count the machine's packet work in an origin's utilization. A real interface handles far more packets, so measure on one first |
+| A burst from idle | Does not recover | Above, at 300,000 requests a second | Close idle connections at the limit before refusing new ones |
+| Fill | 2.2 times | A third of the edges' samples zero new pages, and the tunnel takes another 0.5 of 2 cores | `cache.preallocate_memory` came later, and was not run here |
+| Publish | 1.4 to 1.9 times | The publisher hashes before it sends | Upload while hashing |
+| Peak | 2.2 times | Origins tag 2.2 to 3.1 bytes per delivered byte while reserves fill | A run of over 2 minutes reaches 8.7 ([release day](../docs/release-day.md)). 500,000 downloads at the full 10 Mbit/s were not run |
+| Start | 3 times | Edges wait 5 s for a membership without changes | Count it as settled once the regional members stop changing |
