@@ -45,5 +45,6 @@ In [format 7](catalog-on-disk.md) the snapshot was a stream of every page, which
 | Keep the flat file, and copy unchanged pages from the old one | Not built: every run rewrites all of it |
 | **The origins' page store in the backup** | Chosen. SQLite writes in place, so a run first copies a database that has a second hard link |
 
-A page that the store has is not read, so only `--verify` finds all damage. It then fills a new store, because one damaged page can hide others.
+At first a page that the store had was not read, so a run could succeed and its restore fail ([L430](bugs/l430-backup-reuses-damaged-page.md)). Each run now reads
+all pages locally. After damage, `--verify` fills a new store, because one damaged page can hide others.
 A backup with content still lists every retained blob in memory, and makes one `stat` for each.

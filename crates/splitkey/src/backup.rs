@@ -84,10 +84,14 @@ impl BackupDirectory {
     /// Like [`Self::read_catalog`], and reads each of its pages.
     pub fn read_verified_catalog(&self) -> Result<Option<SavedCatalog>> {
         let catalog = self.read_catalog()?;
-        let stored = (catalog.as_ref()).and_then(|catalog| catalog.state.to_stored_state());
-        (Export::new(stored).and_then(|export| export.verify_pages()))
-            .context(DamagedCatalog(self.catalog_path.clone()))?;
+        (catalog.iter()).try_for_each(|catalog| self.verify_pages(&catalog.state))?;
         Ok(catalog)
+    }
+
+    /// Reads each page of `state`, as a restore does. Fails with [`DamagedCatalog`].
+    pub fn verify_pages(&self, state: &CatalogState) -> Result<()> {
+        (Export::new(state.to_stored_state()).and_then(|export| export.verify_pages()))
+            .context(DamagedCatalog(self.catalog_path.clone()))
     }
 
     fn read_catalog_file(&self, path: &Path) -> Result<Option<SavedCatalog>> {

@@ -6,7 +6,10 @@ use std::{
     io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -30,7 +33,7 @@ pub struct BackupPages {
     directory: PathBuf,
     stores: Mutex<BTreeMap<u64, Arc<PageStore>>>,
     /// The store that takes new pages.
-    current_number: u64,
+    current_number: AtomicU64,
 }
 
 /// Gives each file in `directory` an inode of its own. SQLite writes in place, which would damage a snapshot
@@ -54,13 +57,15 @@ impl BackupPages {
         Ok(Self {
             directory: directory.into(),
             stores: Mutex::default(),
-            current_number: numbers.max().unwrap_or(1),
+            current_number: numbers.max().unwrap_or(1).into(),
         })
     }
 
     /// Must precede the first read if the backup is to be changed.
     pub fn prepare_writes(&self) -> io::Result<()> {
-        let path = self.directory.join(format_store_name(self.current_number));
+        let path = self
+            .directory
+            .join(format_store_name(self.get_current_number()));
         match path.try_exists()? {
             true => unshare_files(&path),
             false => Ok(()),
@@ -68,8 +73,12 @@ impl BackupPages {
     }
 
     /// Makes the next download complete, because the stored pages may be damaged.
-    pub fn start_empty_store(&mut self) {
-        self.current_number += 1;
+    pub fn start_empty_store(&self) {
+        self.current_number.fetch_add(1, Relaxed);
+    }
+
+    fn get_current_number(&self) -> u64 {
+        self.current_number.load(Relaxed)
     }
 
     fn get_store(&self, number: u64) -> Arc<PageStore> {
@@ -80,14 +89,18 @@ impl BackupPages {
     }
 
     pub fn get_current_store(&self) -> io::Result<Arc<PageStore>> {
-        create_private_directory(&self.directory.join(format_store_name(self.current_number)))?;
-        Ok(self.get_store(self.current_number))
+        create_private_directory(
+            &self
+                .directory
+                .join(format_store_name(self.get_current_number())),
+        )?;
+        Ok(self.get_store(self.get_current_number()))
     }
 
     /// Makes the pages of `stored` durable, and writes what [`Self::read_state`] needs.
     pub fn write_state(&self, stored: &StoredState, mut output: impl Write) -> io::Result<()> {
         let saved = SavedPages {
-            store_number: self.current_number,
+            store_number: self.get_current_number(),
             manifest: self.get_current_store()?.save_value(stored)?.manifest,
         };
         output.write_all(&postcard::to_vec(&saved).map_err(io::Error::other)?)
@@ -106,11 +119,11 @@ impl BackupPages {
     /// that no state in this process has. Every catalog of the backup must be loaded.
     pub fn remove_unused_pages(&self, used_numbers: &BTreeSet<u64>) -> io::Result<()> {
         for (number, path) in list_stores(&self.directory)? {
-            if number != self.current_number && !used_numbers.contains(&number) {
+            if number != self.get_current_number() && !used_numbers.contains(&number) {
                 fs::remove_dir_all(path)?;
             }
         }
-        let store = self.get_store(self.current_number);
+        let store = self.get_store(self.get_current_number());
         match store.is_collection_due() {
             true => store.collect_garbage().map(drop),
             false => Ok(()),

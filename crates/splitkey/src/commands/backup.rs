@@ -53,7 +53,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 async fn update_backup(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     let (admin, session) = arguments.connection.connect_with_admin().await?;
-    let mut backup = BackupDirectory::open(directory)?;
+    let backup = BackupDirectory::open(directory)?;
     let describe_failure = || format!("cannot write in {directory:?}");
     backup
         .pages
@@ -66,14 +66,14 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
     if arguments.verify && !matches!(previous, Ok(Some(_))) {
         backup.pages.start_empty_store();
     }
-    let pages = &backup
-        .pages
-        .get_current_store()
-        .with_context(describe_failure)?;
+    let download_catalog = async || {
+        let pages = (backup.pages.get_current_store()).with_context(describe_failure)?;
+        anyhow::Ok(session.download_catalog(&pages).await?)
+    };
     let store = &backup.store;
     let previous = match previous {
         Err(error) if arguments.verify && error.is::<DamagedCatalog>() => {
-            let mut retained = list_retained_blobs(&session.download_catalog(pages).await?.0);
+            let mut retained = list_retained_blobs(&download_catalog().await?.0);
             retained.extend(backup.list_preserved_blobs()?);
             for blob in store.list() {
                 ensure!(
@@ -89,8 +89,16 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
     };
     let previous = previous.unwrap_or_default();
     let fetch_catalog = async || {
-        let (time, (state, log_history)) =
-            (get_unix_time(), session.download_catalog(pages).await?);
+        let (time, (mut state, mut log_history)) = (get_unix_time(), download_catalog().await?);
+        // A download reuses the stored pages without reading them, and `restore` needs every one.
+        match backup.verify_pages(&state) {
+            // The damaged page is not in `previous`, so an interrupted run has left it.
+            Err(_) if arguments.verify => {
+                backup.pages.start_empty_store();
+                (state, log_history) = download_catalog().await?;
+            }
+            result => result?,
+        }
         let catalog = SavedCatalog {
             time,
             state,
