@@ -12,7 +12,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use splitkey_admin_api::{pack, publishing::Stripe};
 use splitkey_bucket::layout::{MAX_PART_SIZE, MAX_UNSTRIPED_SIZE, STRIPE_COUNT, count_parts};
-use splitkey_catalog::state::{ObjectName, StoredObject};
+use splitkey_catalog::{
+    CatalogState,
+    state::{ObjectName, StoredObject},
+};
 use splitkey_store::{BlobRef, Proof, Segment, VerifiedSegment, stream::get_encoded_size};
 use tokio::{
     runtime::Handle,
@@ -208,6 +211,12 @@ impl Replicator {
         let unstored = self
             .select_unstored(self.get_applied_state(), blobs)
             .await?;
+        if unstored.is_empty() {
+            return Ok(());
+        }
+        // The applied state may lack the record of an upload that has been confirmed.
+        let state = Arc::new(CatalogState::clone(&*self.0.catalog.read_barrier().await?));
+        let unstored = self.select_unstored(state, unstored).await?;
         self.copy_to_bucket(unstored, true).await.map(drop)
     }
 }
