@@ -444,7 +444,7 @@ impl Inventory {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use splitkey_catalog::state::{
         CatalogPath, Change, Command, Content, Provenance, PublicationId,
     };
@@ -465,7 +465,7 @@ mod tests {
         stage_changes(state, Some(CatalogPath::default()), changes.collect())
     }
 
-    fn stage_changes(
+    pub fn stage_changes(
         state: &mut CatalogState,
         prefix: Option<CatalogPath>,
         changes: Vec<Change>,
@@ -496,12 +496,12 @@ mod tests {
         id
     }
 
-    fn publish_blobs(state: &mut CatalogState, blobs: &[BlobRef]) {
+    pub fn publish_blobs(state: &mut CatalogState, blobs: &[BlobRef]) {
         let id = stage_blobs(state, blobs);
         commit_publication(state, id);
     }
 
-    fn commit_publication(state: &mut CatalogState, id: PublicationId) {
+    pub fn commit_publication(state: &mut CatalogState, id: PublicationId) {
         let command = Command::Commit {
             id,
             batch_count: 1,

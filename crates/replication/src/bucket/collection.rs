@@ -59,6 +59,8 @@ struct Collector {
     silent_since: Option<Instant>,
     /// The takedowns of this version have left the bucket.
     purged_takedown_version: Option<u64>,
+    /// No object of an earlier epoch has been recorded since the state of the last successful round.
+    first_open_epoch: u32,
 }
 
 fn has_taken_down_member(object: &StoredObject, state: &CatalogState) -> bool {
@@ -66,10 +68,12 @@ fn has_taken_down_member(object: &StoredObject, state: &CatalogState) -> bool {
 }
 
 /// Returns the objects that hold `released`, and those after `cursor` that have [`SLICE_LENGTH`] members
-/// together. Moves `cursor` past the latter.
+/// together. Moves `cursor` past the latter. Also returns the objects from `first_takedown_epoch` on that have a
+/// taken-down member.
 fn select_objects(
     state: &CatalogState,
     released: &[BlobRef],
+    first_takedown_epoch: u32,
     cursor: &mut Option<ObjectId>,
 ) -> BTreeSet<ObjectId> {
     let (bucket, mut member_count) = (state.get_bucket(), 0);
@@ -77,6 +81,12 @@ fn select_objects(
         .iter()
         .filter_map(|blob| bucket.get_location(*blob));
     let mut ids = BTreeSet::from_iter(locations.map(|location| location.object.id));
+    // No location leads to a pack whose member has been released, or uploaded again.
+    if !state.get_takedowns().is_empty() {
+        let objects = (bucket.iter_objects(first_takedown_epoch))
+            .filter(|object| has_taken_down_member(object, state));
+        ids.extend(objects.map(|object| object.name.id));
+    }
     for object in bucket.iter_objects_after(cursor.take().unwrap_or_default()) {
         ids.insert(object.name.id);
         member_count += object.members.len();
@@ -321,20 +331,20 @@ impl Collector {
         let may_release_garbage =
             (self.silent_since).is_none_or(|time| time.elapsed() >= SILENCE_TIMEOUT);
         let takedown_version = state.get_takedown_version();
-        // No location leads to a pack whose member has been released, or uploaded again.
-        let must_find_takedowns = !state.get_takedowns().is_empty()
-            && self.purged_takedown_version != Some(takedown_version);
+        // An upload that began before a takedown can record its object after the purge.
+        let first_takedown_epoch = match self.purged_takedown_version == Some(takedown_version) {
+            true => self.first_open_epoch,
+            false => 0,
+        };
         let (planned_state, deferred, mut cursor) =
             (state.clone(), self.released.clone(), self.cursor);
         let planning = replicator.run_blocking(move |inner| {
             let (state, bucket) = (&*planned_state, planned_state.get_bucket());
             let retained = inner.catalog.get_blob_index().get_blobs(state)?;
-            let selected = released.map(|blobs| select_objects(state, &blobs, &mut cursor));
+            let selected = released
+                .map(|blobs| select_objects(state, &blobs, first_takedown_epoch, &mut cursor));
             let objects: &mut dyn Iterator<Item = StoredObject> = match &selected {
                 None => &mut bucket.iter_objects(0),
-                Some(ids) if must_find_takedowns => &mut bucket.iter_objects(0).filter(|object| {
-                    ids.contains(&object.name.id) || has_taken_down_member(object, state)
-                }),
                 Some(ids) => &mut ids.iter().filter_map(|id| bucket.get_object(*id)),
             };
             let held_blobs = &usage.held_blobs;
@@ -383,6 +393,7 @@ impl Collector {
                 .iter()
                 .any(|removal| has_taken_down_member(&removal.object, &state));
         self.purged_takedown_version = is_purged.then_some(takedown_version);
+        self.first_open_epoch = state.get_bucket().get_summary().first_open_epoch;
         (replicator.recheck_damaged_blobs(bucket, &final_state)).await?;
         ensure!(
             blocking_count == 0,
@@ -409,6 +420,7 @@ pub(super) async fn collect_periodically(replicator: Replicator) {
         cursor: None,
         silent_since: None,
         purged_takedown_version: None,
+        first_open_epoch: 0,
     };
     let mut ended_at = Instant::now();
     loop {
@@ -440,6 +452,52 @@ pub(super) async fn collect_periodically(replicator: Replicator) {
             (*error.lock(), ended_at) = (cause, Instant::now());
             sleep((PAUSE_FACTOR * started_at.elapsed()).min(replicator.0.config.audit_interval))
                 .await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use splitkey_catalog::state::{Change, Command, ExtensionCommand};
+    use splitkey_link::{ClusterId, ClusterIdentity};
+
+    use super::*;
+    use crate::{
+        bucket::wrap_command,
+        inventory::tests::{commit_publication, publish_blobs, stage_changes},
+    };
+
+    #[test]
+    fn round_selects_a_late_object_with_a_taken_down_member_outside_its_slice() {
+        let [taken_down, other] = [b"a", b"b"].map(|content| BlobRef::from_content(content));
+        let (mut state, identity) = (CatalogState::new(), ClusterIdentity::new(ClusterId(1)));
+        publish_blobs(&mut state, &[taken_down, other]);
+        let changes = vec![Change::SetTakenDown(taken_down, true)];
+        let id = stage_changes(&mut state, None, changes);
+        commit_publication(&mut state, id);
+        let objects = [(1, other), (2, taken_down)].map(|(nonce, blob)| StoredObject {
+            name: ObjectName {
+                namespace: (&identity).into(),
+                id: ObjectId { epoch: 3, nonce },
+            },
+            members: [blob].into(),
+        });
+        for command in [
+            Command::Extension(ExtensionCommand::SetClusterIdentity(identity)),
+            wrap_command(BucketCommand::SetPhase {
+                phase: StorePhase::MovingToBucket,
+                phase_version: 0,
+                marker: 1,
+                time: 1,
+            }),
+            wrap_command(BucketCommand::RecordObjects(objects.to_vec())),
+        ] {
+            state.apply(command).unwrap();
+        }
+        let late_id = objects[1].name.id;
+        for (first_epoch, expected) in [(0, &[late_id][..]), (3, &[late_id]), (4, &[])] {
+            let selected = select_objects(&state, &[], first_epoch, &mut Some(late_id));
+            assert_eq!(Vec::from_iter(selected), expected);
         }
     }
 }
