@@ -63,6 +63,7 @@ seen once) and T (faults of the tests).
 - [How an edge notices a failed origin](origin-failover.md)
 - [Riding out link outages](outages.md)
 - [Any origin can tag a long response](takeover.md)
+- [Takeover of kept-alive and pipelined connections](pipeline-takeover.md)
 - [One link or several](links-under-loss.md)
 - [Restart in place](restart-in-place.md)
 - [Restarting and reloading without losing downloads](rolling-restart.md)
@@ -138,6 +139,7 @@ seen once) and T (faults of the tests).
 - [Tests went on before SIGSTOP had taken effect](test-pause-race.md)
 - [Review of descriptors, the upgrade from 0.2.0 and the changed tests](descriptor-review.md)
 - [Review of open descriptors, sealed links and the handshake's primitives](keys-review.md)
+- [Review of small publishes, admission and claims](short-publish-review.md)
 - [Independent check of release 0.2.0](independent-check-0.2.0.md)
 - [Independent checks of release 0.3.0](independent-check.md)
 - [Independent check of the fixes after release 0.3.0](independent-check-after-0.3.0.md)

@@ -5,4 +5,4 @@
 - **Cause:** a response that has finished before its turn is revalidated at its turn. The next ones finish meanwhile, so the revalidations do not overlap.
 - **Fix:** the proxy uses the site's own window, and revalidates in batches; see [the shared proxy](../shared-proxy.md#pipelines). The same job takes 7.3 s, or 3.3 s with a pipeline depth of 32.
 - **Open:** at equal depth, the proxy takes twice as long as a direct download.
-- **Test:** `H131`.
+- **Test:** `H131`, and its manual case for the open part.
