@@ -10,6 +10,7 @@ use http::StatusCode;
 use splitkey_admin_api::credentials::RenewCertificate;
 use splitkey_catalog::Catalog;
 use splitkey_link::{Authority, PeerIdentity, join::JoinServer, read_pem, rpc::Routes};
+use tokio::{sync::Mutex, task::spawn_blocking};
 
 use super::{Rejection, reject_as_unavailable};
 use crate::{cluster_guard::require_expected_cluster, config::OriginConfig};
@@ -19,12 +20,17 @@ struct Issuer {
     ca_private_key: Option<PathBuf>,
     catalog: Catalog,
     /// Limits the log entries that concurrent requests with one join token can cause.
-    claim_lock: tokio::sync::Mutex<()>,
+    claim_lock: Mutex<()>,
+    /// Held until a read of the files returns, so that a stalled disk blocks only one thread.
+    read_lock: Arc<Mutex<()>>,
 }
 
 impl Issuer {
-    fn require_authority(&self) -> anyhow::Result<Authority> {
-        (self.load_authority()?).context("this origin has no `ca_private_key`")
+    /// The calling thread answers the control requests of all edges, so it must not wait for the disk.
+    async fn require_authority(self: &Arc<Self>) -> anyhow::Result<Authority> {
+        let (issuer, guard) = (self.clone(), self.read_lock.clone().lock_owned().await);
+        let authority = spawn_blocking(move || (issuer.load_authority(), guard).0).await??;
+        authority.context("this origin has no `ca_private_key`")
     }
 
     /// Reads the files each time, because a rotation replaces them.
@@ -40,6 +46,7 @@ pub fn create_renewal_routes(config: &OriginConfig, catalog: Catalog) -> anyhow:
         ca_private_key: config.ca_private_key.clone(),
         catalog: catalog.clone(),
         claim_lock: Default::default(),
+        read_lock: Default::default(),
     });
     issuer.load_authority()?;
     let join_issuer = issuer.clone();
@@ -50,7 +57,7 @@ pub fn create_renewal_routes(config: &OriginConfig, catalog: Catalog) -> anyhow:
 }
 
 async fn renew_certificate(issuer: Arc<Issuer>, peer: PeerIdentity) -> Result<String, Rejection> {
-    let authority = issuer.require_authority().map_err(reject_as_unavailable)?;
+    let authority = (issuer.require_authority().await).map_err(reject_as_unavailable)?;
     // Otherwise a certificate made with a leaked CA key would survive the rotation.
     if !authority.has_issued(&peer) {
         return Err(reject_as_unavailable(

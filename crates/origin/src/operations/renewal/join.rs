@@ -30,7 +30,7 @@ impl Issuer {
                 None => report_unavailable("this origin has no leader"),
             });
         }
-        let authority = (self.require_authority()).map_err(report_unavailable)?;
+        let authority = (self.require_authority().await).map_err(report_unavailable)?;
         let state = (self.catalog.read_barrier().await).map_err(report_unavailable)?;
         // Its log would record the token's use, and the site's would not.
         if (state.get_cluster_identity()).is_some_and(|identity| identity.is_rehearsal) {
