@@ -42,8 +42,19 @@ pub(crate) struct Contacts {
     pub is_rotating: bool,
     /// Failed origins that will be contacts again in a later retry round.
     pub deferred_names: BTreeSet<String>,
+    /// Failed origins that are contacts only in this retry round.
+    pub retried_names: BTreeSet<String>,
     /// Whether a later retry round may give other contacts.
     pub has_retries: bool,
+}
+
+impl Contacts {
+    /// Omits the retried origins, because each change of this list restarts the polls of all its origins.
+    pub fn list_stable_origins(&self) -> Vec<Endpoint> {
+        let mut origins = self.origins.clone();
+        origins.retain(|origin| !self.retried_names.contains(&origin.name));
+        origins
+    }
 }
 
 /// Returns `count` of `items`, or all if there are fewer. Consecutive rounds cover all of them.
@@ -108,7 +119,7 @@ pub(crate) fn choose_contacts(
     let failed_names = Vec::from_iter(failed_names);
     contacts.deferred_names.extend(failed_names.iter().cloned());
     for name in select_for_round(&failed_names, RETRIED_ORIGIN_COUNT, retry_round) {
-        contacts.deferred_names.remove(name);
+        (contacts.retried_names).extend(contacts.deferred_names.take(name));
     }
     contacts.has_retries |= !contacts.deferred_names.is_empty();
     (contacts.origins).retain(|origin| !contacts.deferred_names.contains(&origin.name));
@@ -186,6 +197,7 @@ mod tests {
             let contacts = choose_contacts(&origins, &outcomes, false, round);
             assert_eq!(contacts.origins, create_endpoints(expected_names));
             assert_eq!(contacts.deferred_names.len(), 3);
+            assert_eq!(contacts.list_stable_origins(), create_endpoints("abc"));
         }
     }
 

@@ -273,8 +273,9 @@ impl HeartbeatSender {
         let mut polled = contacts.origins.clone();
         *self.contacts.lock() = contacts.clone();
         crate::metrics::CONTACTS.set(polled.len() as i64);
-        (self.state.contacts)
-            .send_if_modified(|contacts| std::mem::replace(contacts, polled.clone()) != polled);
+        (self.state.contacts).send_if_modified(|current| {
+            std::mem::replace(current, contacts.list_stable_origins()) != *current
+        });
         origins.retain(|origin| !polled.contains(origin));
         let slot_count = VISIT_CYCLE.div_duration_f64(VISIT_DURATION) as usize;
         let visit_index = visit_index.map(|index| index % slot_count.max(origins.len()));
