@@ -139,6 +139,7 @@ seen once) and T (faults of the tests).
 - [Tests went on before SIGSTOP had taken effect](test-pause-race.md)
 - [Review of descriptors, the upgrade from 0.2.0 and the changed tests](descriptor-review.md)
 - [Review of open descriptors, sealed links and the handshake's primitives](keys-review.md)
+- [Review of task queues, large fleets and the drain of slow edges](fleet-review.md)
 - [Review of small publishes, admission and claims](short-publish-review.md)
 - [Independent check of release 0.2.0](independent-check-0.2.0.md)
 - [Independent checks of release 0.3.0](independent-check.md)

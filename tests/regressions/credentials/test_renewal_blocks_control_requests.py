@@ -8,11 +8,11 @@ Got: the origin answered no edge, and reported all as down.
 import contextlib
 import os
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-import tomllib
 
 from regressions.support.case import IS_CONTROL
 from regressions.support.cluster import Cluster
