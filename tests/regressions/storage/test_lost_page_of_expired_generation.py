@@ -51,10 +51,13 @@ def is_filled(cluster, origin, content):
 @pytest.mark.bug("H261")
 @pytest.mark.bug("H262", "--metric")
 def test_origin_indexes_blobs_after_it_has_replaced_its_catalog():
-    scrub_settings = ["publishing.audit_interval=1s"] * ("--metric" in ARGUMENTS)
-    with Cluster(origin_count=3, origin_settings=SETTINGS + RETENTION_SETTINGS + scrub_settings) as cluster:
-        publish_catalog(cluster)
+    with Cluster(origin_count=3, origin_settings=SETTINGS + RETENTION_SETTINGS) as cluster:
         origin = cluster.origins[2]
+        if "--metric" in ARGUMENTS:
+            # A scrub at the other origins would restore the page from their memory.
+            cluster.edit_config(origin, r"\[publishing\]\n", '[publishing]\naudit_interval = "1s"\n')
+            require_condition(cluster.restart_node(origin).returncode == 0, "the origin has restarted")
+        publish_catalog(cluster)
         # This also evicts the page.
         require_condition(not find_wrong_responses(cluster), "the files are served")
         signal_node(cluster, origin, signal.SIGSTOP)
