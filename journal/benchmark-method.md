@@ -187,19 +187,22 @@ CPU µs per request at light and medium load, one run each, the servers of a row
 
 ### Distance to the roofline
 
-Commit 5c3053e8 in the run of [performance.md](../docs/performance.md#against-nginx); medians in CPU µs per request, at light and at heavy load. "Allowed" is nginx's figure divided by the target.
+Commit 1239a0eb in the run of [performance.md](../docs/performance.md#against-nginx); medians in CPU µs per request, at light and at heavy load. "Allowed" is nginx's figure divided by the target.
+Each column has its own medians, so the threads need not add up to the origins. The host was busy during `packages`, where nginx needed 21 and 34% more than in the [previous run](performance-history.md#daily-traffic-at-commit-5c3053e8), which had another seed.
 
 | Traffic | nginx | Allowed | All origins | Tag threads | Relay threads | Barrier, consensus and control threads |
 |---|---|---|---|---|---|---|
-| `packages` | 559, 609 | 280, 305 | 467, 330 | 164, 137 | 218, 158 | 103, 30 |
-| `images` | 1,287, 1,116 | 515, 446 | 757, 710 | 480, 526 | 176, 136 | 101, 39 |
-| `small-files` | 391, 296 | 156, 118 | 371, 162 | | 299, 143 | 68, 18 |
-| `long-tail` | 218, 207 | 109, 104 | 202, 119 | 7, 6 | 140, 97 | 48, 14 |
+| `packages` | 674, 814 | 337, 407 | 411, 304 | 114, 135 | 201, 141 | 94, 26 |
+| `images` | 1,509, 1,508 | 604, 603 | 951, 675 | 642, 518 | 212, 144 | 98, 42 |
+| `small-files` | 393, 300 | 157, 120 | 334, 140 | | 272, 124 | 58, 14 |
+| `long-tail` | 209, 202 | 105, 101 | 183, 114 | 6, 5 | 129, 94 | 43, 14 |
 
-- **Images** are bound by HMAC, which this CPU runs unshared at 3.4 GB/s (SHA-1) and 1.9 to 3.0 (SHA-256). The tag threads alone use what is allowed, so 2.5x needs shared schedules or AVX-512.
+- **Images** are bound by HMAC, which this CPU runs unshared at 1.6 to 3.6 GB/s (SHA-1) and 1.9 to 3.0 (SHA-256), depending on the host's load. The tag threads alone use 86 to 106% of what is allowed, so 2.5x needs shared schedules or AVX-512.
 - **Small files** have a floor of about 30 µs per request in [elliptic curves](request-path.md), measured on another CPU. The same requests cost the relay threads twice as much at light load as at heavy load: that half is wake-ups and cold caches.
-- **At light load** the threads that serve no request use 20 to 44% of what is allowed. That includes one publish in each phase of 4 s.
-- **Cold edges** are furthest from their target. On `long-tail --scale 0.5`, their fill threads take 181 µs and their relay threads 158.
+- **At light load** the threads that serve no request use 16 to 41% of what is allowed. That includes one publish in each phase of 4 s.
+- **Cold edges** are furthest from their target. Their fill and relay threads take 153 and 157 µs on `long-tail`, against nginx's 210 in all, and 1,664 and 1,088 on `images`, against 1,605.
+- **Part of the gain on large files is drift between runs.** On heavy `packages` and `images`, 0.4.0's origin ratios also rose from the previous run, by 14 and 7%. Against 0.4.0 in the same run, origins gain 1.38 and 1.20 times there; before, 1.27 and 1.05.
+- **At full size** the ratio on `packages` is 0.97x to 1.17x, and the origins are 5.6 times from their limit. The idle fleet takes 15.8 of their 42.8 CPU-seconds ([where the time goes](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit)).
 
 ### The regression of release 0.4.0
 

@@ -2,6 +2,57 @@
 
 [performance.md](../docs/performance.md) has the current figures and defines the workloads.
 
+## Daily traffic at commit 5c3053e8
+
+The client had 8 threads, which the bursts of heavy load saturated, so the latencies of those rows include its own queue.
+
+Three rounds of commit 5c3053e8 and release 0.4.0, on an idle guest with 32 AMD Zen 3 CPUs (AVX2):
+`scripts/benchmark-deployed TRAFFIC --dedicated --duration 4s --seed 4127 --splitkey OLD --splitkey NEW`.
+
+| Traffic and load | Origins to nginx | Target | 0.4.0 | Edges to nginx | Target | 0.4.0 | Session p50; p99, ms | 0.4.0 |
+|---|---|---|---|---|---|---|---|---|
+| `packages`, light | **1.21x** (1.00-1.57) | 2x | 1.02x | **1.31x** (1.13-1.68) | 1.9x | 1.20x | 4.9; **79** | 5.1; 66 |
+| `packages`, heavy | **1.87x** (1.85-2.73) | 2x | 1.47x | **1.74x** (1.67-2.20) | 1.9x | 1.59x | **6.5**; 160 | 6.0; 170 |
+| `packages`, cold | 1.32x (1.18-1.55) | 1x | 0.93x | **0.90x** (0.74-0.93) | 1x | 0.80x | 5.8; 126 | 6.3; 135 |
+| `images`, light | **1.57x** (1.44-1.70) | 2.5x | 1.38x | **1.55x** (1.51-1.67) | 2x | 1.59x | **3.8**; **9.0** | 3.6; 8.5 |
+| `images`, heavy | **1.62x** (1.57-1.82) | 2.5x | 1.55x | **1.55x** (1.53-1.60) | 2x | 1.56x | **4.5**; 10 | 4.4; 11 |
+| `images`, cold | 1.04x (0.93-1.12) | 1x | 0.88x | **0.71x** (0.55-0.72) | 1x | 0.67x | **4.9**; 12 | 4.3; 13 |
+| `small-files`, light | **0.99x** (0.97-1.14) | 2.5x | 0.73x | **1.27x** (1.22-1.37) | 2x | 1.06x | **4.7**; 9.0 | 4.3; 15 |
+| `small-files`, heavy | **1.83x** (1.68-1.86) | 2.5x | 1.41x | 2.09x (1.96-2.16) | 2x | 1.62x | 15; **389** | 21; 238 |
+| `small-files`, cold | 1.76x (1.68-1.78) | 1x | 0.92x | 1.43x (1.38-1.53) | 1x | 0.94x | 9.3; 31 | 14; 47 |
+| `long-tail`, light | **1.13x** (1.04-1.16) | 2x | 0.94x | 1.56x (1.40-1.61) | 1.4x | 1.43x | **5.8**; **15** | 5.4; 14 |
+| `long-tail`, heavy | **1.79x** (1.75-1.82) | 2x | 1.35x | 1.96x (1.93-2.04) | 1.4x | 1.64x | 7.4; 31 | 9.5; 31 |
+| `long-tail`, cold | **0.89x** (0.77-0.92) | 1x | 0.63x | **0.58x** (0.50-0.59) | 1x | 0.50x | 11; **105** | 16; 72 |
+
+A bold latency is above 0.4.0's median, though the ranges overlap in every row. Each further request between light and heavy load gives origins 2.2x, 1.7x, 2.1x and 2.0x,
+in the table's order. Origins tag 1.04 bytes per delivered byte on `images` at light load, and 1.24 at heavy load.
+
+| Origins, on `small-files --scale 0.25 --phases warm-4000` | 3 | 8 | 32 | 8 in two regions, one run |
+|---|---|---|---|---|
+| CPU µs of all origins per request | 181 (161-182) | 249 (230-249) | 361 (354-371) | 222 |
+| To 3 origins | | **1.38x** (target 1.25x) | 1.99x (2x) | 1.23x |
+
+CPU µs per request in that run, at light and at heavy load:
+
+| Traffic | nginx | Allowed | All origins | Tag threads | Relay threads | Barrier, consensus and control threads |
+|---|---|---|---|---|---|---|
+| `packages` | 559, 609 | 280, 305 | 467, 330 | 164, 137 | 218, 158 | 103, 30 |
+| `images` | 1,287, 1,116 | 515, 446 | 757, 710 | 480, 526 | 176, 136 | 101, 39 |
+| `small-files` | 391, 296 | 156, 118 | 371, 162 | | 299, 143 | 68, 18 |
+| `long-tail` | 218, 207 | 109, 104 | 202, 119 | 7, 6 | 140, 97 | 48, 14 |
+
+## Publish rate in runs of 20 s
+
+Without link-time optimization.
+
+| `bench-publish-rate 1 --duration 20s --baseline 7s`, idle machine, three runs | Target | Result |
+|---|---|---|
+| Median publish from the leader's region; from the farthest | | 0.42 s; 0.72 s |
+| p99 of all publishes | 2 s | 0.73 s |
+| p99 of requests for other paths, to that without publishes | 1.2x | **1.34x to 1.38x**: 4.9 ms and 3.6 ms |
+| p99 of requests for the paths that change | | 0.19 s |
+| Stale responses, failed publishes and failed rollbacks | 0 | 0 |
+
 ## Further runs of commit ecc0806
 
 During the comparison with nginx, the guest's CPUs waited for the host for 28 to 46% of their CPU time. Only `small-files` was repeated, because its origin ratio had fallen; that wait was then 0.3%.
