@@ -191,8 +191,8 @@ Release builds without link-time optimization, 112 faults for each seed, on one 
 | | 2 | An origin never caught up ([H400](bugs/h400-snapshot-needs-damaged-page.md), fixed), and 99 requests got `no_quorum` during healthy restarts |
 | | 3 | A restart in place was refused for lack of a quorum, and the suite timed out |
 | | 4 | 146 requests got `no_quorum` during healthy restarts |
-| 0049b6f7; 100 to 650, at a higher priority than the other work | 1 to 8, 10, 11 | No violation |
+| 0049b6f7; 100 to 650, at a higher priority than the other work | 1, 2, 4 to 8, 10, 11 | No violation |
+| | 3 | 32 requests got `no_quorum` during healthy restarts, near the highest load |
 | | 9 | 52 listings lacked a date ([B401](bugs/b401-slow-clock-withholds-date.md), open) |
 
-In seeds 3 and 4 of the first run, origins measured round trips of 100 to 250 ms on loopback, and in seed 4 the leader changed every second. So those refusals are put down to a lack of CPU time.
-That is an inference: the second run had other code too, and seed 2's refusals were not examined.
+The refusals are [H402](bugs/h402-starved-restart-refusals.md).

@@ -18,3 +18,5 @@
   can be evicted too, so each would have to read from all others. A revocation that a restore has lost would then survive the edge's restart, and could exclude
   an origin for good, which is worse than a second's delay.
 - **Test:** `scripts/test-regressions X35`, which fails without the fix.
+- **A third fix:** With 60 processes, the origin refused 13 to 23 polls for the whole list, which an edge requested after any failed poll for changes. It now repeats that poll once instead.
+  That began when polling connections were checked once a second instead of four times. By reading, evictions then coincide with the polls, which start at the same tick.

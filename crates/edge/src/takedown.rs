@@ -25,7 +25,18 @@ struct Takedowns {
 
 async fn poll_origin(client: rpc::Client, origin: Endpoint, takedowns: watch::Sender<Takedowns>) {
     let version = takedowns.borrow().version;
-    if let Ok(Some(changes)) = client.invoke(PollTakedownChanges, &origin, &version).await {
+    let poll_changes = || client.invoke(PollTakedownChanges, &origin, &version);
+    // The origin may have evicted the connection. The whole list is no substitute, because all processes
+    // of an edge share its low rate.
+    let changes = match poll_changes().await {
+        Ok(changes) => changes,
+        Err(error) if error.is_unknown_route() => None,
+        Err(_) => match poll_changes().await {
+            Ok(changes) => changes,
+            Err(_) => return,
+        },
+    };
+    if let Some(changes) = changes {
         takedowns.send_if_modified(|takedowns| {
             // The changes are relative to `version`, and another origin may have answered first.
             let is_applicable = takedowns.version == version && !changes.is_empty();

@@ -63,6 +63,11 @@ impl Cli {
         commands::dev::exit_with_parent()?;
         let descriptor_limit =
             rlimit::increase_nofile_limit(u64::MAX).context("cannot raise RLIMIT_NOFILE")?;
+        if let Origin(_) = self.command {
+            // With the default of 1 s, the freed memory of large publishes stays resident beside that of
+            // the next ones (journal/bugs/b403-freed-drafts-stay-resident.md).
+            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 100);
+        }
         if let Origin(_) | Edge(_) = self.command {
             // Once a process has threads, each doubling of its descriptor table blocks `accept`
             // for an RCU grace period, about 40 ms.
