@@ -117,6 +117,7 @@ pub async fn publish_plan(
         opened_ids: Vec::new(),
         losses: Losses::default(),
         has_failed_condition: false,
+        small_batch: None,
         claim: Mutex::default(),
         has_released_for_upload: false.into(),
         uploaded_count: 0.into(),
@@ -167,6 +168,8 @@ struct Publication<'a> {
     losses: Losses,
     /// `--if-generation` did not match. Any other conflict can be due to a claim, and is no verdict on it.
     has_failed_condition: bool,
+    /// The changes of the current attempt, if it began as a small publish.
+    small_batch: Option<BeginStaged>,
     claim: Mutex<Option<Claim>>,
     has_released_for_upload: AtomicBool,
     uploaded_count: AtomicUsize,
@@ -319,6 +322,7 @@ impl Publication<'_> {
             None => None,
         };
         let mut is_unsettled = false;
+        self.small_batch = small_request.as_ref().map(|request| request.staged.clone());
         if let Some(request) = small_request {
             // After a conflict or a lost reply it may be open too.
             self.opened_ids.push(id);
@@ -637,9 +641,21 @@ impl Publication<'_> {
         (self.settle_publication(id, PublishError::Aborted(cause.into()))).await
     }
 
+    /// Keeps the content of a small publish for a retry, under an ID that is never committed.
+    async fn reserve_small_uploads(&self) -> Result<()> {
+        if let Some(mut staged) = self.small_batch.clone() {
+            staged.begin.id.nonce = rand::random();
+            let id = staged.begin.id;
+            self.session.call(staged).await?;
+            self.session.call(Abandon { id }).await?;
+        }
+        Ok(())
+    }
+
     /// A commit of `id` may be in the log, or on its way. Whichever of it and the abort is first decides.
     /// `error` is the result if that is the abort.
     async fn settle_publication(&self, id: PublicationId, error: PublishError) -> Result<u64> {
+        let _ = tokio::time::timeout(RELEASE_TIMEOUT, self.reserve_small_uploads()).await;
         match self.session.call(Abort { id }).await {
             Ok(generation) => generation.ok_or(error),
             Err(_) => Err(PublishError::UnknownOutcome {
