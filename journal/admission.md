@@ -82,6 +82,19 @@ Turning the reserve off gains nothing. That fits the design: a download of 8 MB 
 sweep waits in its queue. One build's runs differ by up to 65%, so four runs cannot exclude a difference of 12%. The unchanged benchmark, at a
 load average of up to 78, gave 257-684 for 0.1.0 and 420-677 for c798396. Nothing was changed; it needs more runs on an idle machine.
 
+## Idle connections
+
+A burst left its kept-alive connections open for 75 s, and a full origin refused new clients meanwhile ([H301](bugs/h301-burst-fills-connection-limit.md)).
+
+| Option | Result |
+|---|---|
+| Close the longest-idle connection when a new one does not fit, as nginx does | Not built: the budget is the origin's, but a connection belongs to one shard, and its `close_notify` needs a tag first. The new connection would wait for another thread, or be refused anyway |
+| Close only the connections of a party at its dynamic threshold | Not built: with 1,000 equal edges that threshold is reached with 6 connections left, and an origin takes 3,000 between two ticks |
+| **The idle timeout falls from 80% of the budget, to 1 s at 87.5%** | Chosen: every shard closes its longest-idle connections at its existing tick, with no list and no message. 12,500 connections of the default limit remain for the next 2 s |
+
+A flood shortens the timeout only for edges and prefixes that hold at least 3/4 of the mean. An edge can state false prefixes, which lowers only the mean of its own clients.
+Connections whose clients would not repeat a request are exempt, so a flood that imitates those is limited by its share alone, as before.
+
 ## The cap
 
 A token bucket emits its rate plus its burst in a second, so they are 96% and 3% of the cap. The end-to-end test still

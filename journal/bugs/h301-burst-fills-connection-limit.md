@@ -1,5 +1,6 @@
-# H301: a burst from idle fills the connection limit (open)
+# H301: a burst from idle fills the connection limit
 
 - **Symptom:** at 300,000 requests a second from idle, eight origins held 100,000 connections each and reset 2.4 million handshakes in 17 s, with their relay threads at 2.6 of 8 cores. One run, of commit fe21d6ab.
-- **Cause:** the origins' tunnels were saturated, and each waiting client opened another connection. Whether real interfaces show it is unknown ([where the time goes](../where-the-time-goes.md#growth-with-the-request-rate)).
-- **Test:** none.
+- **Cause:** the origins' tunnels were saturated, and each waiting client opened another connection ([where the time goes](../where-the-time-goes.md#growth-with-the-request-rate)). Once answered, those stayed open for `http.idle_timeout`, and excluded new clients.
+- **Fix:** a nearly full origin closes its [longest-idle connections](../admission.md#idle-connections). It still refuses new ones while the others all wait for a handshake or a response.
+- **Test:** `H301`; `timeout_falls_as_connections_or_memory_run_out` and `flooding_prefix_or_edge_shortens_only_its_own_timeout`.

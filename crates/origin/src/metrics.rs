@@ -56,6 +56,7 @@ pub(crate) struct Metrics {
     pub pushed_bytes: IntCounter,
     pub sent_blobs: IntGauge,
     pub open_connections: IntGauge,
+    pub reclaimed_connections: IntCounter,
     pub open_links: IntGauge,
     pub descriptors: IntGauge,
     pub takeovers: IntCounter,
@@ -124,6 +125,10 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         open_connections: register_int_gauge!(
             "splitkey_origin_open_connections",
             "Open client connections."
+        )?,
+        reclaimed_connections: register_int_counter!(
+            "splitkey_origin_reclaimed_connections_total",
+            "Idle client connections closed early, because connections or their memory were running out."
         )?,
         descriptors: register_int_gauge!(
             "splitkey_origin_descriptors",

@@ -22,7 +22,8 @@ async def open_until_refused(cluster, edges, source_address):
     for index in range(2 * MAX_CONNECTIONS):
         try:
             connection = await asyncio.wait_for(Connection.open(cluster, edges[index % len(edges)], source_address), 15)
-            await connection.get_response("/hello.txt")
+            # A full origin keeps this client's idle connections, so that all count.
+            await connection.get_response("/hello.txt", "User-Agent: python-requests/2.31.0\r\n")
             connections.append(connection)
         except CONNECTION_ERRORS:
             refusal_count += 1

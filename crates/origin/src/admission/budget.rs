@@ -7,6 +7,9 @@ use std::time::{Duration, Instant};
 /// capacity for one that uses less.
 pub(super) const SHARE_FACTOR: f64 = 8.0;
 
+/// A party below this fraction of the mean usage is not among the causes of a shortage.
+pub(super) const LIGHT_USAGE_FRACTION: f64 = 0.75;
+
 /// Refills are applied at most this often.
 const REFILL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -159,7 +162,8 @@ impl Budget {
     pub fn is_over_share(&self, edge: &Usage, fraction: f64) -> bool {
         let (usage, total) = (self.get_usage(edge), self.held + self.spent);
         let mean_usage = total / self.holder_count.max(self.spender_count) as f64;
-        usage > SHARE_FACTOR * (self.capacity * fraction - total) && usage >= 0.75 * mean_usage
+        usage > SHARE_FACTOR * (self.capacity * fraction - total)
+            && usage >= LIGHT_USAGE_FRACTION * mean_usage
     }
 
     pub fn get_held(&self) -> f64 {

@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Instant};
 use super::{
     Budgets, ClientPrefix, EdgeAccount, EdgeIndex, EdgeShare, RESOURCE_COUNT, Refusal, Resource,
     Usages,
-    budget::{Charge, SHARE_FACTOR, Usage},
+    budget::{Charge, LIGHT_USAGE_FRACTION, SHARE_FACTOR, Usage},
 };
 
 /// Memory charged for a connection apart from its buffered input and unread responses.
@@ -88,6 +88,7 @@ pub(super) struct Ledger<'a> {
     prefix: &'a mut Usages,
     largest: &'a mut LargestUsages,
     edge_index: EdgeIndex,
+    connected_prefix_count: &'a mut usize,
 }
 
 impl Ledger<'_> {
@@ -109,6 +110,24 @@ impl Ledger<'_> {
         (prefix_usage - ignored_usage).max(client_usage)
     }
 
+    /// Whether `fraction` of the budget is used up, and both the edge and this client of it are among the causes.
+    pub fn is_over_share(&self, resource: Resource, fraction: f64) -> bool {
+        let (budget, index) = (&self.budgets[resource], resource as usize);
+        let mean_usage = budget.get_usage(&self.edge[index]) / *self.connected_prefix_count as f64;
+        // In whole connections, so that a few prefixes with two do not exempt all those with one.
+        let unit = match resource {
+            Resource::Memory => CONNECTION_MEMORY,
+            _ => 1.0,
+        };
+        budget.is_over_share(&self.edge[index], fraction)
+            && budget.get_usage(&self.client[index]) + unit > LIGHT_USAGE_FRACTION * mean_usage
+    }
+
+    fn has_connection(&self) -> bool {
+        let usage = &self.client[Resource::Connections as usize];
+        self.budgets[Resource::Connections].get_usage(usage) > 0.0
+    }
+
     fn check_costs(&self, costs: &[(Resource, Charge, Refusal)]) -> Result<(), Refusal> {
         for &(resource, Charge::Hold(amount) | Charge::Spend(amount), refusal) in costs {
             if self.get_available(resource) < amount {
@@ -119,6 +138,7 @@ impl Ledger<'_> {
     }
 
     pub fn charge(&mut self, resource: Resource, charge: Charge) {
+        let had_connection = self.has_connection();
         let budget = &mut self.budgets[resource];
         budget.charge_edge(&mut self.edge[resource as usize], charge);
         budget.charge_client(&mut self.client[resource as usize], charge);
@@ -130,6 +150,8 @@ impl Ledger<'_> {
         if largest.0 == self.edge_index || budget.get_usage(&usage) > budget.get_usage(&largest.1) {
             *largest = (self.edge_index, usage);
         }
+        *self.connected_prefix_count += usize::from(self.has_connection());
+        *self.connected_prefix_count -= usize::from(had_connection);
     }
 }
 
@@ -144,6 +166,7 @@ impl EdgeShare {
             prefix: &mut Usages::default(),
             largest: &mut LargestUsages::default(),
             edge_index: self.get_edge_index(),
+            connected_prefix_count: &mut 0,
         };
         (ledger.check_costs(&[CONNECTION_COSTS[0], HANDSHAKE_MEMORY_COST])).is_err()
     }
@@ -181,6 +204,7 @@ impl ClientShare {
             largest,
             edge_index: self.edge.get_edge_index(),
             edge: &mut account.usages,
+            connected_prefix_count: &mut account.connected_prefix_count,
             budgets,
         }
     }

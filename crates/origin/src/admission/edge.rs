@@ -44,6 +44,8 @@ struct EdgeState {
 pub(super) struct EdgeAccount {
     pub usages: Usages,
     pub clients: ClientTable,
+    /// The entries of `clients` that hold a connection.
+    pub connected_prefix_count: usize,
     pub uplink: EdgeUplink,
     opened_link_count: usize,
     /// The request time and a serial number of the small and bulk fills that wait for the uplink: the

@@ -16,6 +16,7 @@ mod handover;
 mod outage_reserve;
 mod passthrough;
 mod peer_uplink;
+mod scarcity;
 mod tag_demand;
 mod uplink;
 
@@ -41,6 +42,7 @@ pub(crate) use self::{
     fairness::count_items_ahead,
     outage_reserve::OutageReservePermit,
     passthrough::BodyPermit,
+    scarcity::Scarcity,
     tag_demand::{LinkCommitment, TagDemand},
     uplink::MIN_GRANT_LENGTH,
 };

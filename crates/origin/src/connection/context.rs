@@ -18,7 +18,7 @@ use splitkey_tls::SiteCertificates;
 use super::{FrameQueue, ServedBlobs, Sha256Cache, rules::RuleCache};
 use crate::{
     access_log::LogBuffer,
-    admission::{ConnectionPermit, Controller, EdgeShare, LinkCommitment, Refusal, Work},
+    admission::{ConnectionPermit, Controller, EdgeShare, LinkCommitment, Refusal, Scarcity, Work},
     evidence::{Evidence, Recorder},
     fill::{EdgeDistances, SentBlobs},
     metrics::{METRICS, ResponseCounts},
@@ -143,6 +143,8 @@ pub(crate) struct Environment {
     /// After `replacement_time`, the successor runs the barriers of requests that clients would not repeat.
     pub has_successor_barriers: bool,
     pub has_last_barrier_failed: bool,
+    /// As of the last tick.
+    pub scarcity: Option<Scarcity>,
     /// The value of the `Date` field.
     pub date: String,
 }

@@ -328,6 +328,9 @@ impl Established {
                 };
                 if context.has_elapsed(self.progressed_at, idle_timeout) {
                     self.start_closing(Alert::CloseNotify, context);
+                } else if self.should_reclaim(idle_timeout, context) {
+                    METRICS.reclaimed_connections.inc();
+                    self.start_closing(Alert::CloseNotify, context);
                 }
             }
             _ if context.has_send_timed_out(self.progressed_at) => {
@@ -336,6 +339,20 @@ impl Established {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether this idle connection must make room for new ones. Its responses have all ended, and
+    /// with them their descriptors, and an early close does not fail its client.
+    fn should_reclaim(&self, idle_timeout: Duration, context: &Context) -> bool {
+        context.environment.scarcity.is_some_and(|scarcity| {
+            let idle_duration = context.now.saturating_duration_since(self.progressed_at);
+            self.repeats_requests
+                && !self.has_delayed_shutdown
+                && self.is_idle()
+                && self.outcomes.is_empty()
+                && self.transport.get_undrained_length() == 0
+                && scarcity.has_timed_out(&self.client, idle_duration, idle_timeout)
+        })
     }
 
     pub(super) fn poll_action(&mut self, context: &mut Context) -> Transition<WorkerAction> {

@@ -156,6 +156,10 @@ impl OutcomeTracker {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.responses.is_empty()
+    }
+
     /// Returns the last response if the edge has drained all earlier ones.
     pub fn get_only_response(&self) -> Option<&OpenResponse> {
         self.responses.front().filter(|_| self.responses.len() == 1)

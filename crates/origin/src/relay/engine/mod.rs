@@ -137,6 +137,7 @@ impl Engine {
                 replacement_time: None,
                 has_successor_barriers: false,
                 has_last_barrier_failed: false,
+                scarcity: None,
                 date: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH),
             },
             admission: dependencies.admission.clone(),
@@ -610,6 +611,7 @@ impl Engine {
         let phase = (now - self.tick_at).as_nanos() % TICK_INTERVAL.as_nanos();
         self.tick_at = now + TICK_INTERVAL - Duration::from_nanos(phase as u64);
         self.measure_demand(now);
+        self.environment.scarcity = self.admission.get_scarcity();
         let block_list = self.environment.client_controls.block_list.load_full();
         let has_new_blocks = !Arc::ptr_eq(
             &mem::replace(&mut self.checked_block_list, block_list.clone()),
