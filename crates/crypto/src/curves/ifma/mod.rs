@@ -9,6 +9,8 @@
 #![allow(clippy::identity_op, clippy::erasing_op, clippy::reversed_empty_ranges)]
 
 mod inversion;
+#[cfg(test)]
+mod limb_bounds;
 mod p256;
 #[cfg(test)]
 mod tests;
