@@ -19,6 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, config::DbConfig};
+use rustix::fs::{Access, access};
 
 use crate::{PageHash, record::describe_invalid_data};
 
@@ -183,9 +184,26 @@ impl Database {
         };
         let connection = open("").or_else(|_| {
             self.has_read_only_index.store(true, Relaxed);
-            open("readonly_shm=1")
+            open(match self.is_frozen_without_log() {
+                true => "immutable=1",
+                false => "readonly_shm=1",
+            })
         });
         connection.map_err(convert_error)
+    }
+
+    /// Tells whether the log or its index is absent and cannot be created, and no commit is in the log.
+    /// SQLite opens such a database only as immutable.
+    fn is_frozen_without_log(&self) -> bool {
+        let [log_length, index_length] = ["wal", "shm"].map(|suffix| {
+            let metadata = fs::metadata(self.directory.join(format!("{FILE_NAME}-{suffix}")));
+            metadata
+                .map(|file| file.len())
+                .map_err(|error| error.kind())
+        });
+        const ABSENT: Result<u64, io::ErrorKind> = Err(io::ErrorKind::NotFound);
+        matches!((log_length, index_length), (ABSENT, _) | (Ok(0), ABSENT))
+            && access(&self.directory, Access::WRITE_OK).is_err()
     }
 
     /// Returns `None` if the database has not been created.

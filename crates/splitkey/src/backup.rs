@@ -125,7 +125,7 @@ impl BackupDirectory {
     }
 
     /// Copies the catalog, which has `generation`, to a name that keeps its content from deletion.
-    pub fn preserve_catalog(&self, generation: u64) -> Result<()> {
+    fn preserve_catalog(&self, generation: u64) -> Result<()> {
         let path = &self.catalog_path;
         let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
         let name = format!("{PRESERVED_CATALOG_PREFIX}{generation}");
@@ -147,7 +147,7 @@ impl BackupDirectory {
         Ok(catalogs)
     }
 
-    /// Returns the blobs of the preserved catalogs, and warns of each catalog.
+    /// Returns the blobs of the preserved catalogs. Warns of each catalog, and reads all of its pages.
     pub fn list_preserved_blobs(&self) -> Result<BTreeSet<BlobRef>> {
         let mut blobs = BTreeSet::new();
         for (path, saved) in self.read_preserved_catalogs()? {
@@ -155,7 +155,8 @@ impl BackupDirectory {
                 "warning: keeping the content of {path:?}, because nothing proves that the site has \
                  had that generation; delete that file unless the site has lost publishes"
             );
-            let retained = catch_read_error(|| list_retained_blobs(&saved.state));
+            let retained = (self.verify_pages(&saved.state).ok())
+                .and_then(|()| catch_read_error(|| list_retained_blobs(&saved.state)).ok());
             blobs.extend(retained.with_context(|| {
                 format!("{path:?} is unreadable; delete it to give up its content")
             })?);
@@ -164,7 +165,11 @@ impl BackupDirectory {
     }
 
     /// Atomically replaces the catalog, and deletes the pages that no catalog needs. The store must have its blobs.
-    pub fn write_catalog(&self, catalog: &SavedCatalog) -> Result<()> {
+    /// `previous` is the replaced catalog, which is preserved unless `catalog` is proven to descend from it.
+    pub fn write_catalog(&self, catalog: &SavedCatalog, previous: &SavedCatalog) -> Result<()> {
+        if catalog.prove_descent_from(previous).is_none() {
+            self.preserve_catalog(previous.state.generation())?;
+        }
         let mut bytes = vec![0; blake3::OUT_LEN];
         bytes.extend(catalog.time.to_be_bytes());
         match catalog.state.to_stored_state() {

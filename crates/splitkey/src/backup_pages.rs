@@ -77,6 +77,12 @@ impl BackupPages {
         self.current_number.fetch_add(1, Relaxed);
     }
 
+    /// Deletes the store of [`Self::start_empty_store`], which no catalog may name yet.
+    pub fn remove_current_store(&self) -> io::Result<()> {
+        let name = format_store_name(self.get_current_number());
+        fs::remove_dir_all(self.directory.join(name))
+    }
+
     fn get_current_number(&self) -> u64 {
         self.current_number.load(Relaxed)
     }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -73,14 +73,16 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
     let store = &backup.store;
     let previous = match previous {
         Err(error) if arguments.verify && error.is::<DamagedCatalog>() => {
-            let mut retained = list_retained_blobs(&download_catalog().await?.0);
-            retained.extend(backup.list_preserved_blobs()?);
+            let mut retained = backup.list_preserved_blobs()?;
+            retained.append(&mut list_retained_blobs(&download_catalog().await?.0));
             for blob in store.list() {
-                ensure!(
-                    retained.contains(&blob?),
-                    "the catalog in {directory:?} is damaged, and the directory has content that this \
-                     site lacks; name another directory, or delete `catalog` to give up that content"
-                );
+                if !retained.contains(&blob?) {
+                    (backup.pages.remove_current_store()).with_context(describe_failure)?;
+                    bail!(
+                        "the catalog in {directory:?} is damaged, and the directory has content that this \
+                         site lacks; name another directory, or delete `catalog` to give up that content"
+                    );
+                }
             }
             splitkey_publisher::print_diagnostic!("warning: replacing the damaged catalog");
             None
@@ -135,7 +137,8 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
             store.list().next().is_none(),
             "{directory:?} holds content, which --catalog-only would let grow stale; name another directory"
         );
-        backup.write_catalog(&catalog)?;
+        backup.write_catalog(&catalog, &previous)?;
+        backup.list_preserved_blobs()?;
         let generation = catalog.state.generation();
         print_outcome!("Backed up the catalog of generation {generation} to {directory:?}.");
         return Ok(());
@@ -181,10 +184,7 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
         break;
     }
 
-    if catalog.prove_descent_from(&previous).is_none() {
-        backup.preserve_catalog(previous.state.generation())?;
-    }
-    backup.write_catalog(&catalog)?;
+    backup.write_catalog(&catalog, &previous)?;
     let preserved = &backup.list_preserved_blobs()? - catalog.state.get_takedowns();
     for blob in store.list().collect::<io::Result<Vec<_>>>()? {
         if !retained.contains(&blob) && !preserved.contains(&blob) {
