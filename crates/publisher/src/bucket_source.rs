@@ -15,7 +15,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{
-    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3, path::Path as Key,
+    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path as Key,
 };
 use splitkey_bucket::{BucketAccess, BucketUrl};
 use splitkey_catalog::state::CatalogPath;
@@ -34,6 +37,10 @@ const RANGE_CONCURRENCY: usize = 4;
 const RANGE_SIZE: u64 = 4 << 20;
 /// For one request with its retries, or one page of a listing.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Of the two listings. The library takes any reply without a continuation token for the last page, even a
+/// truncated one or an error document. Listings with different pages cannot both end at the same such point.
+const PAGE_LENGTHS: [usize; 2] = [1000, 999];
 
 /// A directory's names, each with its object's version, or `None` for a subdirectory.
 type DirectoryListing = HashMap<Box<[u8]>, Option<FileVersion>>;
@@ -170,6 +177,7 @@ impl BucketSource {
     async fn visit_objects(
         &self,
         change_list: Option<&ChangeList>,
+        page_length: usize,
         mut visit: impl FnMut(CatalogPath, FileVersion) -> Result<()>,
     ) -> Result<()> {
         let mut visit_object = |object: ObjectMeta| {
@@ -188,9 +196,20 @@ impl BucketSource {
                 object.map_or(Ok(()), &mut visit_object)?;
             }
         } else {
-            let mut objects = self.client.list(Some(&self.url.prefix));
-            while let Some(object) = limit_duration(objects.try_next()).await? {
-                visit_object(object)?;
+            let prefix =
+                (!self.url.prefix.as_ref().is_empty()).then(|| format!("{}/", self.url.prefix));
+            let mut options = PaginatedListOptions {
+                max_keys: Some(page_length),
+                ..PaginatedListOptions::default()
+            };
+            loop {
+                let request = (self.client).list_paginated(prefix.as_deref(), options.clone());
+                let page = limit_duration(request).await?;
+                (page.result.objects.into_iter()).try_for_each(&mut visit_object)?;
+                options.page_token = page.page_token.filter(|token| !token.is_empty());
+                if options.page_token.is_none() {
+                    break;
+                }
             }
         }
         Ok(())
@@ -208,7 +227,10 @@ impl BucketSource {
             }
             listing.add_entry(path, Some(version))
         };
-        (self.visit_objects(change_list, add_object).await).with_context(describe_failure)?;
+        (self
+            .visit_objects(change_list, PAGE_LENGTHS[0], add_object)
+            .await)
+            .with_context(describe_failure)?;
         // A bucket has no absent prefix, so this is how a mistyped one appears.
         ensure!(
             count > 0 || change_list.is_some(),
@@ -223,10 +245,14 @@ impl BucketSource {
                 _ => bail!("{path} changed meanwhile; publish again once the bucket is complete"),
             }
         };
-        (self.visit_objects(change_list, check_object).await).with_context(describe_failure)?;
+        (self
+            .visit_objects(change_list, PAGE_LENGTHS[1], check_object)
+            .await)
+            .with_context(describe_failure)?;
         ensure!(
             count == 0,
-            "objects of {} were deleted while it was listed; publish again once it is complete",
+            "objects of {} were deleted while it was listed, or its replies to ListObjectsV2 end early; \
+             publish again once it is complete",
             self.url
         );
         // The library drops the final slash of a key. So only a request can tell an empty file from

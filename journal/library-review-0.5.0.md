@@ -1,0 +1,88 @@
+# Review of 0.5.0 against its libraries' documentation
+
+A model that wrote none of the code read what is new since 0.4.0 against the sources and documentation of its libraries, and tried each suspicion on real processes.
+It found no wrong answer and no leak. It found [L545](bugs/l545-bucket-listing-ends-early.md) in the publishing of a bucket, and in backups [L540](bugs/l540-catalog-only-backup-replaces-unproven-catalog.md), [B541](bugs/b541-read-only-backup-needs-log-files.md),
+[B542](bugs/b542-refused-verification-leaves-page-store.md), [B543](bugs/b543-preserved-catalog-is-not-verified.md) and, open, [B544](bugs/b544-backup-needs-shared-mappings.md).
+It opened the sources of `object_store`, AEGIS's and SQLite's build scripts, and S3's page on ListObjectsV2. For the rest of S3, SQLite and Linux it relied on what it knew.
+
+## SQLite 3.55
+
+| Assumption | Check | Result |
+|---|---|---|
+| A commit is durable | Read | Each writer sets `synchronous = FULL`, and syncs both directories. A failed checkpoint leaves the log |
+| Closing any descriptor of a file ends the process's POSIX locks | Read | `Storage::open` and the backup's copy of hard links open these files, but only before the first connection. The directory's lock is `flock` |
+| No connection crosses a `fork` | Read | A successor is a new program |
+| `EIO` of a read can arrive as "malformed" | Read | A start retries every error of the page store. Later it only starts a new store, and every record is checked against its hash |
+| A statement's journal can spill to a temporary directory | `strace` of an origin through six publishes of 15,000 paths and a collection | No such file. Not excluded for larger trees; the unit has a private `/tmp` |
+| WAL mode needs two more files, and a shared mapping | sshfs with and without `direct_io`; read-only mounts without each file | B541 and B544 |
+| Write errors that arrive late | 25 backups to sshfs, whose server's disk was full for a moment early in each run, and for good in the last 12 | Each left a backup that restores. Few of the moments can have met SQLite's writes |
+
+A backup of 20,000 paths to sshfs on the same machine took 2 to 18 s under load, since each run reads every page singly. A distant file system was not tried.
+
+## `object_store` 0.14.3
+
+| Assumption | Check | Result |
+|---|---|---|
+| No metadata address is contacted unless configured | Read; a mock as that endpoint, with absent, empty and non-UTF-8 keys | A key ID always selects the static provider. The mock got no request |
+| Bad settings cause no panic | 18 combinations of endpoint, region, key and token, in `publish` | Exit code 1, and no secret in the message. Without the system's CAs even an `http://` endpoint is refused |
+| Keys survive XML and URLs | 26 names with spaces at either end, `+%?#&<`, combining marks and Unicode's line separators, empty and not | 25 are served. The one with a backslash is not, presumably because SeaweedFS turns that into a slash |
+| Retries are harmless | Read | A key is written with one content, and a deletion is idempotent. A late write of the marker is corrected within 10 s |
+| A listing is complete | A mock that omits the continuation token, or sends an error with status 200 | No: L545. Collection then only misses orphans, and the scrub asks for each object |
+| An `ETag` changes with the content | Read | The hash cache relies on it within one second. A store without `ETag`s needs `--checksum` |
+| Multipart limits; versioned buckets | Read | No multipart upload is used, and the manual has the rule for versions |
+
+No request went to Amazon's service, and instance credentials were not run.
+
+## Other libraries and system calls
+
+These were only read, and nothing was found.
+
+- **The allocator.** A block's class follows from its layout on every thread. Unlike mimalloc, the cache trusts the size that `dealloc` gets, as `GlobalAlloc` allows. The cost of the purge delay is still unmeasured.
+- **AEGIS.** The crate selects its implementation at run time, and builds with `-mtune=native` but no `-march`. Nonces are counters, with one sealer for each key and parity.
+- **`cachestat`.** Any error counts as "cached", which is the earlier behaviour. Where it reports no pages, reads only move to a blocking thread. The units have no system call filter.
+- **`MADV_COLLAPSE`, `MADV_DONTNEED`, `TCP_RTO_MAX_MS` and the pins' OFD locks** have valid ranges and arguments, and their failures are harmless or conservative.
+
+## X25519
+
+`limb_bounds.rs` compiles the kernels' own source with an interval in place of each lane, and runs both ladders and the batch's inversion. It fails if a sum or difference can wrap, if a factor can
+exceed 52 bits, if half of a product is dropped, or if the final value can reach twice the prime. It passes, so these bounds hold for every scalar and point.
+
+| Defect added to the kernels | Result of the proof |
+|---|---|
+| One pass of carries omitted | A factor exceeds 52 bits |
+| Subtraction from 128 times the prime instead of 1,024 | Underflow. With 256 it still passes, so the margin is a factor of four |
+| The same from 8,192 times | Overflow |
+| A constant of 2^48 for the curve | Half of a product is dropped |
+
+- All 518 vectors of Wycheproof's `x25519_test.json` pass in the single ladder, in each of the eight lanes, and in AWS-LC. So does RFC 7748's iteration to one million. These were run once, and are not in the repository.
+- The proof does not cover the single ladder's scalar inversion, which was read against the algorithm, nor that the formulas are right, which the comparisons show.
+
+## ECDSA
+
+- **Nonces** are an HMAC, under a key derived from the private one, of the message's hash and fresh bytes, with rejection instead of reduction. Nothing is precomputed, so a restart in place or a copied snapshot cannot repeat one for another message.
+- **Additions** are complete. 28,058 nonces next to 0, the order, its half, powers of two and the lanes' borders, with keys 1 and -1 and extreme hashes, agree with OpenSSL's integers.
+- **Bounds** were checked on paper only: `reduce` gets at most 15 products of the 16 that it allows. Intervals cannot follow its quotient.
+- **Time.** In the release build with LTO, the branches of all kernels depend only on counters, the modulus and the rejection. Only the table's construction has masked loads. No timing test was repeated.
+- A signature is not verified before it is sent. A computing fault gives a wrong signature under a nonce that is never used again.
+
+## Changes that had no second reader
+
+| Change | Verdict |
+|---|---|
+| B404's reservation | Safe by reading: its ID is never committed, and `Abort` still decides the exit code. If it conflicts or times out, it stays until it expires, like a killed publisher's. It delays a failure by up to 3 s |
+| Takedown polls | Safe by reading: 0.4.0 has the route, a missing one still leads to the whole list, and no reply is too large to succeed later |
+| H262's setup | As strict. The assertions are unchanged, the origin under test still scrubs each second, and the case still requires that it replaces its catalog |
+| The `no-prepare` mutation | As strict for publishes in several requests. But it no longer runs the suite's own mix, and no mutation reaches a small publish |
+
+## Suspicions of earlier reviews
+
+| From | Suspicion | Outcome |
+|---|---|---|
+| [T433](bugs/t433-review-of-index-and-backups.md) | Page stores of refused runs; pages of a preserved catalog | Confirmed: B542 and B543 |
+| | A diverted lookup gives a 200 that is cut; a fill has no fallback to a stalled disk | True by design, and not run. Each needs a stalled disk and the loss of every other copy, and no client takes a cut for a file |
+| | Uploads of a short publication wait for the cursor | Delays only the deletion of garbage. Not run |
+| [Small publishes](short-publish-review.md) | A wait for a claim ignores `--timeout` | As documented: that limits failures, and a claim blocks for 10 minutes at most |
+| | Empty claims, a second admission, a flapping near origin | Each costs an attempt or a reconnection, and changes no outcome. Not run |
+| [Fleets](fleet-review.md) | Late tags let 0.1 s of slow tasks lower the capacity | True by reading, for 20 s. It moves the same estimate earlier than 5 busy seconds would. Not run |
+| | Later news of a drain; two silent forwarders; a fill queue's shares | Delays only, and not run |
+| [Keys](keys-review.md) | Limb bounds, and `tls.vectorized_ecdsa` | See above |
