@@ -141,6 +141,7 @@ seen once) and T (faults of the tests).
 - [Review of open descriptors, sealed links and the handshake's primitives](keys-review.md)
 - [Review of task queues, large fleets and the drain of slow edges](fleet-review.md)
 - [Review of small publishes, admission and claims](short-publish-review.md)
+- [Review of 0.5.0 against its libraries' documentation](library-review-0.5.0.md)
 - [Independent check of release 0.2.0](independent-check-0.2.0.md)
 - [Independent checks of release 0.3.0](independent-check.md)
 - [Independent check of the fixes after release 0.3.0](independent-check-after-0.3.0.md)
