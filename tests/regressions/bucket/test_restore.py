@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from regressions.support.bucket import PROMPT_COLLECTION, BucketCluster, S3Server
 from regressions.support.cluster import KIB, MIB, create_content, write_files
 from regressions.support.commands import restore_site, run_checked
@@ -33,13 +35,14 @@ def test_catalog_backup_is_restored_and_its_lost_objects_are_uploaded_again(tmp_
         assert server.find_keys(later), "an object of the lost history was deleted"
 
 
+@pytest.mark.bug("X510")
 def test_full_backup_is_restored_without_the_bucket(tmp_path):
     with S3Server() as server, BucketCluster(server, 1) as cluster:
         cluster.publish_files(FILES)
         run_checked(cluster, "backup", tmp_path / "backup")
         assert cluster.run_command("backup", "--catalog-only", tmp_path / "backup").returncode != 0
         cluster.proxy.faults["*"] = "reset"
-        restore_site(cluster, tmp_path / "backup")
+        assert "no takedown or collection will delete them" in restore_site(cluster, tmp_path / "backup").output
         cluster.check_files(FILES)
         assert cluster.get_store_report()["phase"] == "local"
 

@@ -143,6 +143,13 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         check_bucket(&config, &state, time).await?;
         state.suspend_collection();
     } else {
+        if state.get_bucket().get_summary().object_count > 0 && !arguments.rehearsal {
+            splitkey_publisher::print_diagnostic!(
+                "warning: the content is restored to the origins' disks. The site forgets its objects \
+                 in the bucket, and no takedown or collection will delete them; empty the prefix of \
+                 `store.url` yourself, before any `splitkey store move bucket`"
+            );
+        }
         state.forget_bucket();
         blobs.extend(list_retained_blobs(&state));
     }
