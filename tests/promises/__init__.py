@@ -1,0 +1,1 @@
+"""Scenarios of `scripts/test-promises`."""
