@@ -56,8 +56,20 @@ moved with the origins' from run to run.
 
 So the cost is unchanged within a noise of about 10%. `large-corpus` with dropped inode caches, where the retry had gained a quarter, needs an idle machine and was not run.
 
+## Edges
+
+An edge's relay threads make the same check, up to the end of the segment ([H390](bugs/h390-hanging-edge-disk-holds-requests.md)). A loop of the two system calls on a cached file of 1 GiB on ext4 took, in microseconds of CPU time for each read (three rounds, busy machine):
+
+| Read | `preadv2` | With `cachestat` |
+|---|---|---|
+| 8 KiB | 3.3, 3.2, 3.6 | 3.4, 3.2, 3.2 |
+| 60 KiB | 21.8, 20.0, 19.4 | 20.1, 21.8, 20.8 |
+| 256 KiB of a segment | 33.6, 34.0, 33.9 | 34.3, 34.3, 34.5 |
+
+`FADV_RANDOM`, as on an origin's packs, would remove the read-ahead marks too. It was not taken, because edges' packs hold large files, whose cold reads gain from read-ahead.
+
 ## What remains
 
-- An edge's relay threads use `RWF_NOWAIT` on their cache without this check.
+- On an edge, a cached page's read-ahead mark can still submit a read of the following records.
 - If the stalled origin lacks a blob and all origins that have it are stalled too, the read fails instead of waiting.
 - The catalog's and the logs' disk is not covered here.

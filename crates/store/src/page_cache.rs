@@ -8,7 +8,7 @@ const SYS_CACHESTAT: libc::c_long = 451;
 /// Returns true if some page of `range` is neither cached nor being read. Returns false where the kernel
 /// does not tell.
 #[allow(unsafe_code)]
-pub(crate) fn has_uncached_page(file: &File, range: Range<u64>) -> bool {
+pub fn has_uncached_page(file: &File, range: Range<u64>) -> bool {
     if range.is_empty() {
         return false;
     }

@@ -3,6 +3,7 @@
 Trigger: no read of the edge's cache disk completes, and each of 400 open connections requests another file that is only
 there: more than the disk's queue holds. A few requests would be filled after 3 s.
 Expected: each is served within TIMEOUT_SECONDS, by a fill. Got: the client's timeout.
+With --slow-disk each read takes 200 ms, so that the queue advances, but too slowly.
 --control causes no fault.
 """
 
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, log_line
+from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line
 from regressions.support.cluster import KIB, Cluster, create_content
 from regressions.support.disks import is_on_disk
 from regressions.support.http_client import CONNECTION_ERRORS, Connection, classify_response
@@ -48,7 +49,8 @@ async def fetch_during_fault(cluster, files, fault):
         return collections.Counter(await asyncio.gather(*fetches))
 
 
-@pytest.mark.bug("H390", xfail=True, strict=False)
+@pytest.mark.bug("H390")
+@pytest.mark.bug("H390", "--slow-disk")
 def test_hanging_cache_disk_stalls_requests():
     files = {f"/{index}": create_content(index, 200 * KIB) for index in range(FILE_COUNT)}
     with Cluster(origin_settings=["http.request_timeout=2m"], edge_settings=EDGE_SETTINGS) as cluster:
@@ -57,6 +59,7 @@ def test_hanging_cache_disk_stalls_requests():
         log_line("on disk:", wait_until(lambda: is_on_disk(edge, files[f"/{FILE_COUNT - 1}"]), 20, interval=0.5))
         # This restarts the edge, which empties its memory cache.
         install_slow_disk(cluster, edge, directory_name="cache")
-        fault = contextlib.nullcontext() if IS_CONTROL else FAULTS["hanging-disk"](cluster, edge)
+        fault_name = "slow-disk" if "--slow-disk" in ARGUMENTS else "hanging-disk"
+        fault = contextlib.nullcontext() if IS_CONTROL else FAULTS[fault_name](cluster, edge)
         outcomes = asyncio.run(fetch_during_fault(cluster, files, fault))
     assert outcomes == {"ok": FILE_COUNT}, f"outcomes: {outcomes}"

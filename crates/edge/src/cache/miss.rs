@@ -122,8 +122,9 @@ impl Cache {
     /// Asks `disks` at the same time, so that one which hangs does not hide a copy on another.
     async fn read_or_fill(self, disks: Vec<Arc<DiskTier>>, fetch: Arc<Fetch>) {
         let mut reads = FuturesUnordered::from_iter(disks.iter().map(|disk| {
-            let (cache, read_disk, fetch) = (self.clone(), disk.clone(), fetch.clone());
-            (disk.reads).run_read(move || cache.read_from_disk(&read_disk, &fetch))
+            let (cache, read_disk, read_fetch) = (self.clone(), disk.clone(), fetch.clone());
+            let read = move || cache.read_from_disk(&read_disk, &read_fetch);
+            (disk.reads).run_read(|| fetch.get_wait_start(), read)
         }));
         while let Some(result) = reads.next().await {
             match result {
@@ -138,7 +139,7 @@ impl Cache {
                 }
             }
         }
-        self.enqueue_fill(fetch);
+        self.enqueue_fill(fetch.clone());
     }
 
     /// Reads the requested chunks. Returns false if one is missing. Waits for the disk.

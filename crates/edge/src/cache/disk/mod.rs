@@ -170,7 +170,7 @@ impl DiskTier {
             segment,
             file: &file,
             offset: location.offset.into(),
-            read_flags: if may_wait { 0 } else { libc::RWF_NOWAIT },
+            may_wait,
         };
         let result = self.read_stored_chunk(&stored, location, index);
         if may_wait {

@@ -91,13 +91,18 @@ impl DiskReads {
     }
 
     /// Returns `None` if `read` has run for [`READ_TIMEOUT`], or cannot start because all others have.
-    /// A queue that advances is no failure.
+    /// A queue that advances is no failure, unless a client has waited for as long since `get_wait_start`.
     pub async fn run_read<T: Send + 'static>(
         &self,
+        get_wait_start: impl Fn() -> Option<std::time::Instant>,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let open_read = OpenRead::start(self.backlog.clone());
-        let get_deadline = || *self.progressed_at.lock() + READ_TIMEOUT;
+        let get_deadline = || {
+            let progress_time = *self.progressed_at.lock();
+            get_wait_start().map_or(progress_time, |time| progress_time.min(time.into()))
+                + READ_TIMEOUT
+        };
         let acquisition = self.permits.clone().acquire_owned();
         let mut acquisition = std::pin::pin!(tokio::task::unconstrained(acquisition));
         let permit = loop {
@@ -123,9 +128,22 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn client_leaves_a_queue_that_advances_too_slowly() {
+        let (reads, start_time) = (DiskReads::new(), std::time::Instant::now());
+        let read_slowly = |_| {
+            reads.run_read(
+                || Some(start_time),
+                || std::thread::sleep(READ_TIMEOUT / 10),
+            )
+        };
+        let results = join_all((0..20 * MAX_READ_COUNT).map(read_slowly)).await;
+        assert_eq!((results[0], results[results.len() - 1]), (Some(()), None));
+    }
+
+    #[tokio::test]
     async fn long_queue_is_served_and_a_hung_disk_takes_a_bounded_number_of_threads() {
         let reads = DiskReads::new();
-        let read_slowly = |_| reads.run_read(|| std::thread::sleep(READ_TIMEOUT / 10));
+        let read_slowly = |_| reads.run_read(|| None, || std::thread::sleep(READ_TIMEOUT / 10));
         assert!(
             !join_all((0..12 * MAX_READ_COUNT).map(read_slowly))
                 .await
@@ -136,7 +154,7 @@ mod tests {
         let guard = disk.write().await;
         let read_disk = |_| {
             let disk = disk.clone();
-            reads.run_read(move || drop(disk.blocking_read()))
+            reads.run_read(|| None, move || drop(disk.blocking_read()))
         };
         assert!(!join_all((0..100).map(read_disk)).await.contains(&Some(())));
         assert_eq!(Arc::strong_count(&disk), 1 + MAX_READ_COUNT);

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use splitkey_link::fill::ChunkBuffer;
-use splitkey_store::{BlobRef, Proof, Segment};
+use splitkey_store::{BlobRef, Proof, Segment, has_uncached_page};
 use twox_hash::XxHash3_64;
 
 use crate::cache::{CHUNK_SIZE, memory::Chunk};
@@ -62,7 +62,8 @@ pub(super) struct StoredSegment<'a> {
     pub segment: Segment,
     pub file: &'a File,
     pub offset: u64,
-    pub read_flags: libc::c_int,
+    /// If false, only the page cache is read.
+    pub may_wait: bool,
 }
 
 impl StoredSegment<'_> {
@@ -91,6 +92,13 @@ impl StoredSegment<'_> {
 
     #[allow(unsafe_code)]
     fn read_range(&self, offset: u64, length: u64) -> io::Result<Bytes> {
+        // `RWF_NOWAIT` submits reads of missing pages, also of those after the requested range, which blocks
+        // while the disk's queue is full.
+        let content_end = self.segment.size().max(offset + length);
+        let range = self.offset + offset..self.offset + content_end;
+        if !self.may_wait && has_uncached_page(self.file, range) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
         if length == CHUNK_SIZE {
             let mut data = ChunkBuffer::allocate();
             // SAFETY: `data` has `length` bytes.
@@ -118,8 +126,9 @@ impl StoredSegment<'_> {
             iov_len: length,
         };
         let (descriptor, offset) = (self.file.as_raw_fd(), self.offset + offset);
+        let flags = if self.may_wait { 0 } else { libc::RWF_NOWAIT };
         // SAFETY: the caller guarantees that `buffer` is writable.
-        let result = unsafe { libc::preadv2(descriptor, &buffer, 1, offset as _, self.read_flags) };
+        let result = unsafe { libc::preadv2(descriptor, &buffer, 1, offset as _, flags) };
         if usize::try_from(result).map_err(|_| io::Error::last_os_error())? != length {
             return Err(ErrorKind::UnexpectedEof.into());
         }
