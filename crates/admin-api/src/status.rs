@@ -213,6 +213,8 @@ pub struct OriginStatus {
     pub disks: Vec<DiskStatus>,
     /// Why the blob store is unusable.
     pub disk_fault: Option<String>,
+    /// What a read from the blob store's disk takes. `None` where `disks` is empty.
+    pub disk_delay_seconds: Option<f64>,
     /// Its mean delay, if the other origins have recently found it slow.
     pub answer_delay_seconds: Option<f64>,
     /// Present while edges avoid it because it is slow.
@@ -601,6 +603,8 @@ fn describe_origin(reply: &Reply, replies: &[Reply], history: &RateHistory) -> O
         unrepaired_blobs: health.map(|health| health.unrepaired.count),
         recent_requests: health.map(|health| health.recent_requests.clone()),
         disk_fault: reply.disk_fault.clone(),
+        disk_delay_seconds: (reply.storage.as_ref())
+            .map(|storage| storage.disk_delay.as_secs_f64()),
         avoidance: None,
         answer_delay_seconds: (replies.iter())
             .find_map(|other| other.slow_origins.get(&origin.name))

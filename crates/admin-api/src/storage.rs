@@ -41,6 +41,8 @@ pub struct StorageReport {
     /// The edges' own claims, by name.
     pub edge_disks: BTreeMap<String, Vec<DiskStatus>>,
     pub archives: Vec<ArchiveAge>,
+    /// What a read from the blob store's disk takes.
+    pub disk_delay: Duration,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -13,6 +13,18 @@ use crate::{
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub const MAX_REPORTED_ORIGIN_COUNT: usize = 32;
 
+/// A disk with at most this delay is never slow.
+pub const DISK_DELAY_MARGIN: Duration = Duration::from_millis(50);
+const DISK_DELAY_FACTOR: u32 = 4;
+
+/// Whether a disk with `delay` is an outlier. `median_delay` is that of the other origins' disks.
+pub fn is_slow_disk(delay: Duration, median_delay: Duration) -> bool {
+    delay
+        > median_delay
+            .saturating_mul(DISK_DELAY_FACTOR)
+            .saturating_add(DISK_DELAY_MARGIN)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SlowCause {
     /// The origin's links fall silent again and again.

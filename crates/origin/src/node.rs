@@ -187,6 +187,7 @@ impl OriginNode {
                 .watch_catch_up(move |is_catching_up| tag_demand.set_catching_up(is_catching_up)),
         );
         splitkey_link::spawn_supervised(watch_certificate_expiry(certificates.clone()));
+        let disk_delay = load_config.disk_delay.clone();
         let relay = relay::start(
             dependencies,
             catalog.clone(),
@@ -253,7 +254,9 @@ impl OriginNode {
             drain_signal.clone(),
         ))
         .merge(reporter.start()?)
-        .merge(operations::start_storage_reports(config, &catalog)?)
+        .merge(operations::start_storage_reports(
+            config, &catalog, disk_delay,
+        )?)
         .merge(access_log.statistics.start(&catalog))
         .merge(admission.accept_predecessors(name.clone()))
         .merge(successor::create_routes(

@@ -17,7 +17,7 @@ TIMEOUT_SECONDS = 20
 ORIGIN_SETTINGS, EDGE_SETTINGS = ["concentrate_load=true", "workers=4"], ["relay.workers=1"]
 
 
-@pytest.mark.bug("B391", xfail=True, strict=False)
+@pytest.mark.bug("B391")
 def test_status_misses_slow_origin_disk():
     files = {f"/{index}": create_content(index, 20_000) for index in range(8)}
     with Cluster(origin_count=3, edge_count=2, origin_settings=ORIGIN_SETTINGS, edge_settings=EDGE_SETTINGS) as cluster:

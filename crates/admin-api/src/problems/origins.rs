@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use splitkey_link::slow_origins::is_slow_disk;
 
 use super::{Problem, ProblemKind, Severity};
 use crate::{
@@ -32,18 +33,8 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
             let message = format!("answers the other origins {:.0} ms late", seconds * 1e3);
             Problem::new(ProblemKind::SlowMember, name, message)
         }));
-        problems.extend(origin.avoidance.as_ref().map(|avoidance| {
-            let symptom = match avoidance.has_slow_disk {
-                true => "a read from its disk takes",
-                false => "its links often stall, for",
-            };
-            let message = format!(
-                "is avoided by {}: {symptom} {:.0} ms",
-                format_count(avoidance.edge_count as u64, "edge"),
-                avoidance.delay_seconds * 1e3
-            );
-            Problem::new(ProblemKind::SlowOrigin, name, message)
-        }));
+        let slowness = describe_avoidance(origin).or_else(|| describe_slow_disk(origin, status));
+        problems.extend(slowness.map(|text| Problem::new(ProblemKind::SlowOrigin, name, text)));
         let low_space = describe_low_space(&origin.disks);
         problems.extend(low_space.map(|text| Problem::new(ProblemKind::LowDiskSpace, name, text)));
         for certificate in &origin.certificates {
@@ -65,6 +56,31 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
         }
     }
     problems
+}
+
+fn describe_avoidance(origin: &OriginStatus) -> Option<String> {
+    let avoidance = origin.avoidance.as_ref()?;
+    let symptom = match avoidance.has_slow_disk {
+        true => "a read from its disk takes",
+        false => "its links often stall, for",
+    };
+    Some(format!(
+        "is avoided by {}: {symptom} {:.0} ms",
+        format_count(avoidance.edge_count as u64, "edge"),
+        avoidance.delay_seconds * 1e3
+    ))
+}
+
+/// Needs no edge, because only those with connections at `origin` have a verdict on it.
+fn describe_slow_disk(origin: &OriginStatus, status: &SiteStatus) -> Option<String> {
+    let get_delay =
+        |origin: &OriginStatus| Duration::try_from_secs_f64(origin.disk_delay_seconds?).ok();
+    let others = (status.origins.iter()).filter(|other| other.endpoint != origin.endpoint);
+    let mut delays = Vec::from_iter(others.filter_map(get_delay));
+    delays.sort();
+    let (delay, median_delay) = (get_delay(origin)?, delays[delays.len().checked_sub(1)? / 2]);
+    is_slow_disk(delay, median_delay)
+        .then(|| format!("takes {} ms for a read from its disk", delay.as_millis()))
 }
 
 fn find_fault(origin: &OriginStatus, status: &SiteStatus) -> Option<(ProblemKind, String)> {

@@ -20,7 +20,9 @@ use splitkey_link::{
 };
 use splitkey_replication::compute_reserve;
 
-use crate::{cluster_guard::require_expected_cluster, config::OriginConfig};
+use crate::{
+    cluster_guard::require_expected_cluster, config::OriginConfig, relay::DiskDelaySampler,
+};
 
 const EXPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the series. The shallowest archives get them, so one publisher's nested archives displace
@@ -39,12 +41,17 @@ struct Announcement {
 struct Storage {
     catalog: Catalog,
     samplers: Vec<(&'static str, DiskSpaceSampler)>,
+    disk_delay: DiskDelaySampler,
     min_free_space: ByteSize,
     announcements: Mutex<BTreeMap<Arc<str>, Announcement>>,
 }
 
 /// Starts exporting on the current tokio runtime.
-pub fn start_storage_reports(config: &OriginConfig, catalog: &Catalog) -> anyhow::Result<Routes> {
+pub fn start_storage_reports(
+    config: &OriginConfig,
+    catalog: &Catalog,
+    disk_delay: DiskDelaySampler,
+) -> anyhow::Result<Routes> {
     let start_sampler = |kind| {
         DiskSpaceSampler::start(kind, config.data_directory.join(kind))
             .map(|sampler| (kind, sampler))
@@ -52,6 +59,7 @@ pub fn start_storage_reports(config: &OriginConfig, catalog: &Catalog) -> anyhow
     let storage = Arc::new(Storage {
         catalog: catalog.clone(),
         samplers: vec![start_sampler("blobs")?, start_sampler("catalog")?],
+        disk_delay,
         min_free_space: config.publishing.min_free_space,
         announcements: Mutex::default(),
     });
@@ -86,6 +94,7 @@ impl Storage {
             disks: disks.collect(),
             edge_disks: self.list_edge_disks(),
             archives: list_archive_ages(&state),
+            disk_delay: self.disk_delay.get_delay(Instant::now()),
         }
     }
 

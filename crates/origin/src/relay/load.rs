@@ -86,7 +86,7 @@ pub struct LoadConfig {
     concentrates_load: bool,
     catalog: Catalog,
     origin_name: String,
-    pub(super) disk_delay: DiskDelaySampler,
+    pub(crate) disk_delay: DiskDelaySampler,
 }
 
 impl LoadConfig {

@@ -30,7 +30,7 @@ use splitkey_tagging::Tagging;
 use splitkey_tls::SiteCertificates;
 use tokio::sync::oneshot;
 
-pub(crate) use self::load::LoadConfig;
+pub(crate) use self::{disk_delay::DiskDelaySampler, load::LoadConfig};
 pub use self::{
     engine::{Engine, LinkIndex},
     epoch::{BarrierBatch, FinishedBarrier, InputClock, InputEpoch, PendingBarrier},

@@ -12,7 +12,7 @@ mod simulation;
 
 use std::time::{Duration, Instant};
 
-use splitkey_link::slow_origins::{SlowCause, Slowness};
+use splitkey_link::slow_origins::{DISK_DELAY_MARGIN, SlowCause, Slowness, is_slow_disk};
 
 /// A silence that exceeds 1.25 round trips by this much is a stall. Slow start and BBR's probes cause
 /// silences of up to one round trip.
@@ -33,10 +33,8 @@ const MIN_STALL_TIME_FRACTION: f64 = 0.2;
 /// An outlier is cleared only after this many samples, plus [`STALL_SAMPLE_WEIGHT`] for each stall.
 const MIN_SAMPLE_COUNT: u32 = 5;
 const STALL_SAMPLE_WEIGHT: u32 = 20;
-/// An outlier has at least this multiple of the median of the other links' stalls or disk delays.
+/// An outlier has at least this multiple of the median of the other links' stalls.
 const OUTLIER_FACTOR: u32 = 4;
-/// Added to that multiple of the disk delays.
-const DISK_DELAY_MARGIN: Duration = Duration::from_millis(50);
 /// After this time, a trial has fresh reports of all disks.
 const DISK_SUSPECT_AGE: Duration = Duration::from_millis(300);
 /// After this time, load has spread from a disk that was only busy.
@@ -110,12 +108,10 @@ impl LinkEvidence {
             let delay = self.stall_time / self.stall_count;
             return Some(create_verdict(SlowCause::Stalls, delay, is_confirmed));
         }
-        (trial_age >= DISK_SUSPECT_AGE
-            && self.disk_delay > OUTLIER_FACTOR * disk_delay + DISK_DELAY_MARGIN)
-            .then(|| {
-                let is_confirmed = trial_age >= DISK_CONFIRMED_AGE;
-                create_verdict(SlowCause::Disk, self.disk_delay, is_confirmed)
-            })
+        (trial_age >= DISK_SUSPECT_AGE && is_slow_disk(self.disk_delay, disk_delay)).then(|| {
+            let is_confirmed = trial_age >= DISK_CONFIRMED_AGE;
+            create_verdict(SlowCause::Disk, self.disk_delay, is_confirmed)
+        })
     }
 }
 
