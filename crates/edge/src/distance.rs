@@ -12,6 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use splitkey_link::Endpoint;
+use tokio::sync::Notify;
 
 /// The estimate is the least sample of the current interval and the previous one, so that it follows a
 /// change of route but not queueing, a lost packet or a busy thread.
@@ -32,6 +33,10 @@ pub(crate) struct MinRoundTrip {
     nanoseconds: AtomicU64,
     /// The start and the least sample of the current interval.
     interval: Mutex<Option<(Instant, Duration)>>,
+    /// When the latest answered ping or probe was sent.
+    latest_send_time: Mutex<Option<Instant>>,
+    /// Makes fill send its next probe at once, unless one is in progress.
+    pub probe_request: Notify,
 }
 
 impl MinRoundTrip {
@@ -45,6 +50,12 @@ impl MinRoundTrip {
         *least_sample = sample.min(*least_sample);
         let nanoseconds = estimate.min(sample).as_nanos() as u64;
         self.nanoseconds.store(nanoseconds.max(1), Relaxed);
+        let mut send_time = self.latest_send_time.lock();
+        *send_time = now.checked_sub(sample).max(*send_time);
+    }
+
+    pub fn get_latest_send_time(&self) -> Option<Instant> {
+        *self.latest_send_time.lock()
     }
 
     pub fn get_estimate(&self) -> Option<Duration> {

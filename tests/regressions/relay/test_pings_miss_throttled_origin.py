@@ -39,7 +39,7 @@ def run_period(connection, pid):
 
 
 @pytest.mark.manual
-@pytest.mark.bug("H392", xfail=True, strict=False)
+@pytest.mark.bug("H392")
 def test_pings_miss_throttled_origin():
     with Cluster(origin_count=3, edge_settings=["relay.workers=1"]) as cluster:
         edge = cluster.edges[0]

@@ -92,10 +92,16 @@ impl Prober {
         tokio::time::sleep(start_delay).await;
         let mut interval = MIN_PROBE_INTERVAL;
         loop {
-            tokio::time::sleep(interval).await;
-            // In the steady state, the probes of several edges share the origin's wake-ups.
-            if interval == MAX_PROBE_INTERVAL {
-                splitkey_link::wait_for_tick(PROBE_TICK).await;
+            let wait_for_interval = async {
+                tokio::time::sleep(interval).await;
+                // In the steady state, the probes of several edges share the origin's wake-ups.
+                if interval == MAX_PROBE_INTERVAL {
+                    splitkey_link::wait_for_tick(PROBE_TICK).await;
+                }
+            };
+            tokio::select! {
+                () = wait_for_interval => {}
+                () = self.round_trip.probe_request.notified() => {}
             }
             let result = tokio::time::timeout(PROBE_TIMEOUT, self.send_probes()).await;
             interval = match result {

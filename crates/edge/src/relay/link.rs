@@ -23,8 +23,13 @@ use super::{
 
 /// Silence after a request that triggers a ping.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(100);
+/// Plus a round trip, it shortens [`ACTIVE_PING_DELAY`] while no input at all has followed the request. So a
+/// ping reaches an origin while a CPU quota with a period of 100 ms has stopped it. Less would cost a
+/// lightly loaded worker more timer wake-ups.
+const UNANSWERED_PING_DELAY: Duration = Duration::from_millis(40);
 /// On a link that never falls silent, a ping shares a request's write at this interval, to detect stalls.
-const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// It is no multiple of a usual period of a CPU quota, so that the pings meet all phases.
+const BUSY_PING_INTERVAL: Duration = Duration::from_millis(137);
 /// An origin closes an unused link after 30 s of silence.
 const IDLE_PING_DELAY: Duration = Duration::from_secs(20);
 /// Replaces [`IDLE_PING_DELAY`] for an origin of release 0.4.0, which reports changes only in answers.
@@ -33,6 +38,9 @@ const POLLING_PING_DELAY: Duration = Duration::from_secs(5);
 const USED_PING_DELAY: Duration = Duration::from_secs(2);
 /// After this long without an answer, clients no longer wait for the link even if there is no other.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest silence that [`Link::awaits_retransmission`] explains. TCP retransmits after 0.2, 0.6, 1.4
+/// and 3 s.
+const MAX_LOSS_SILENCE: Duration = Duration::from_millis(3500);
 
 /// Beyond this round trip, slow start would noticeably delay a pushed blob.
 const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(15);
@@ -237,7 +245,9 @@ impl Link {
         self.sole_unconfirmed_id = is_sole.then_some(id);
         (self.has_unconfirmed_data, self.has_connections) = (true, true);
         if let Probe::ScheduledAt(time) = &mut self.probe {
-            *time = (*time).min(now + ACTIVE_PING_DELAY);
+            let round_trip = self.candidate.origin.round_trip.get_estimate();
+            let delay = UNANSWERED_PING_DELAY + round_trip.unwrap_or_default();
+            *time = (*time).min(now + delay.min(ACTIVE_PING_DELAY));
         }
     }
 
@@ -258,6 +268,16 @@ impl Link {
     /// Whether a trial can compare the link with others.
     pub fn is_comparable(&self) -> bool {
         self.is_accepting == Some(true) && !self.is_retired && self.liveness < Liveness::Silent
+    }
+
+    /// Whether the current silence is probably packet loss, because the origin has answered a much later
+    /// ping on another connection of this process.
+    pub fn awaits_retransmission(&self, config: &RelayConfig, now: Instant) -> bool {
+        self.silence_start_time.is_some_and(|start_time| {
+            let send_time = self.candidate.origin.round_trip.get_latest_send_time();
+            now < start_time + MAX_LOSS_SILENCE
+                && send_time > Some(start_time + config.failover_timeout)
+        })
     }
 
     /// Any input proves liveness, because a pong may be queued behind other frames.
@@ -362,6 +382,10 @@ impl Link {
             return self.send_ping(now);
         }
         self.probe = Probe::PendingSince(now);
+        // The probe's answer is the evidence for `awaits_retransmission` if no other link to the origin is busy.
+        if self.liveness == Liveness::Responsive && self.has_connections {
+            (self.candidate.origin.round_trip.probe_request).notify_waiters();
+        }
         self.liveness = match self.liveness {
             Liveness::Responsive => Liveness::Unresponsive,
             Liveness::Unresponsive => Liveness::Silent,
@@ -414,6 +438,37 @@ mod tests {
             assert_eq!(
                 measure_ping_delay(request_ids, closed_id),
                 ACTIVE_PING_DELAY
+            );
+        }
+    }
+
+    #[test]
+    fn ping_follows_an_unanswered_request_within_the_period_of_a_cpu_quota() {
+        for (round_trip, expected_delay) in [(1, 41), (30, 70), (150, 100)] {
+            let now = Instant::now();
+            let mut link = Link::new(now);
+            (link.candidate).record_round_trip(Duration::from_millis(round_trip), now);
+            link.handle_input(now);
+            link.send_request(1, EdgeFrame::ClientData(b"GET"), now);
+            let delay = link.get_deadline(&RelayConfig::default()) - now;
+            assert_eq!(delay, Duration::from_millis(expected_delay));
+        }
+    }
+
+    #[test]
+    fn silence_counts_as_loss_only_while_the_origin_answers_later_pings() {
+        for (ping_milliseconds, silence_milliseconds, expected) in
+            [(0, 1200, false), (600, 1200, true), (3000, 3500, false)]
+        {
+            let start_time = Instant::now();
+            let link = Link::new(start_time);
+            let mut other = Candidate::new(link.candidate.origin.clone());
+            let [send_time, now] = [ping_milliseconds, silence_milliseconds]
+                .map(|milliseconds| start_time + Duration::from_millis(milliseconds));
+            other.record_round_trip(now - send_time, now);
+            assert_eq!(
+                link.awaits_retransmission(&RelayConfig::default(), now),
+                expected
             );
         }
     }

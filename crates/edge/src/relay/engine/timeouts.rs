@@ -142,7 +142,10 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             // A link that is known to lose packets probably waits for a retransmission.
             let is_closing = match link.candidate.evidence.verdict {
                 Some(_) => link.liveness >= Liveness::Unavailable,
-                None => link.liveness >= closing_liveness,
+                None => {
+                    link.liveness >= closing_liveness
+                        && !link.awaits_retransmission(&self.config, now)
+                }
             };
             if let Phase::Opening { .. } = connection.phase {
                 if link.get_health() <= LinkHealth::Unresponsive
