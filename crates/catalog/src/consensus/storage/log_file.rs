@@ -9,6 +9,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
 };
 
+use openraft::EntryPayload;
 use rustix::{
     fs::{FallocateFlags, fallocate},
     io::Errno,
@@ -60,20 +61,58 @@ pub enum Record {
 #[derive(Default)]
 pub struct LogContent {
     pub metadata: Metadata,
-    pub entries: VecDeque<Entry>,
+    entries: VecDeque<Entry>,
+    /// For each entry, the sum of the estimated lengths of those before it, including purged ones.
+    offsets: VecDeque<u64>,
+}
+
+/// Returns roughly how much memory `entry` takes.
+pub(super) fn estimate_length(entry: &Entry) -> u64 {
+    match &entry.payload {
+        EntryPayload::Normal(proposal) => 256 + proposal.command.len() as u64,
+        _ => 1024,
+    }
 }
 
 impl LogContent {
     pub fn apply_record(&mut self, record: Record) {
         match record {
             Record::Metadata(metadata) => self.metadata = metadata,
-            Record::Entry(entry) => self.entries.push_back(entry),
+            Record::Entry(entry) => {
+                self.offsets.push_back(self.get_end_offset());
+                self.entries.push_back(entry);
+            }
             Record::Truncation {
                 first_removed_index,
-            } => self
-                .entries
-                .truncate(self.count_entries_before(first_removed_index)),
+            } => {
+                let kept_count = self.count_entries_before(first_removed_index);
+                self.entries.truncate(kept_count);
+                self.offsets.truncate(kept_count);
+            }
         }
+    }
+
+    /// Removes the entries up to and including `log_id`.
+    pub fn purge_entries(&mut self, log_id: LogId) {
+        let purged_count = self.count_entries_before(log_id.index + 1);
+        self.entries.drain(..purged_count);
+        self.offsets.drain(..purged_count);
+        self.metadata.purged = Some(log_id);
+    }
+
+    pub fn iter_entries_from(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.range(self.count_entries_before(index)..)
+    }
+
+    fn get_end_offset(&self) -> u64 {
+        (self.offsets.back().zip(self.entries.back()))
+            .map_or(0, |(offset, entry)| offset + estimate_length(entry))
+    }
+
+    /// Takes logarithmic time, because the consensus thread calls it after each applied entry.
+    pub fn estimate_length_from(&self, index: u64) -> u64 {
+        (self.offsets.get(self.count_entries_before(index)))
+            .map_or(0, |offset| self.get_end_offset() - offset)
     }
 
     pub fn to_records(&self) -> Vec<Record> {
@@ -84,7 +123,7 @@ impl LogContent {
             .collect()
     }
 
-    pub fn count_entries_before(&self, index: u64) -> usize {
+    fn count_entries_before(&self, index: u64) -> usize {
         self.entries
             .partition_point(|entry| entry.log_id.index < index)
     }
@@ -103,6 +142,7 @@ impl LogContent {
 
     pub fn clear(&mut self) {
         self.entries.clear();
+        self.offsets.clear();
         self.metadata.purged = None;
     }
 }

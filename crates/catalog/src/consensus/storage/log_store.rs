@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::{
     directory::Directory,
-    log_file::{DiskCondition, LogContent, LogFile, Metadata, Record},
+    log_file::{DiskCondition, LogContent, LogFile, Metadata, Record, estimate_length},
     log_writer::{LogWriter, WriteRequest},
 };
 use crate::consensus::{
@@ -69,20 +69,6 @@ impl Log {
 
     fn rewrite_file(&mut self) {
         self.send_request(WriteRequest::Replace(self.content.to_records()));
-    }
-
-    fn iter_entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.content
-            .entries
-            .range(self.content.count_entries_before(index)..)
-    }
-}
-
-/// Returns roughly how much memory `entry` takes.
-fn estimate_length(entry: &Entry) -> u64 {
-    match &entry.payload {
-        EntryPayload::Normal(proposal) => 256 + proposal.command.len() as u64,
-        _ => 1024,
     }
 }
 
@@ -151,8 +137,7 @@ impl LogStore {
     pub fn find_last_membership(&self) -> Option<Membership> {
         let log = self.0.lock();
         log.content
-            .entries
-            .iter()
+            .iter_entries_from(0)
             .rev()
             .find_map(|entry| match &entry.payload {
                 EntryPayload::Membership(membership) => Some(membership.clone()),
@@ -162,30 +147,30 @@ impl LogStore {
 
     /// Compacted entries count as commands.
     pub fn find_last_command(&self) -> Option<LogId> {
-        let LogContent { metadata, entries } = &self.0.lock().content;
+        let content = &self.0.lock().content;
         let is_command = |entry: &&Entry| matches!(entry.payload, EntryPayload::Normal(_));
-        let entry = entries.iter().rfind(is_command);
-        entry.map(|entry| entry.log_id).or(metadata.purged)
+        let entry = content.iter_entries_from(0).rfind(is_command);
+        entry.map(|entry| entry.log_id).or(content.metadata.purged)
     }
 
     pub fn filter_map_entries<T>(&self, convert: impl Fn(&Entry) -> Option<T>) -> Vec<T> {
         let log = self.0.lock();
-        log.iter_entries_from(0).filter_map(convert).collect()
+        log.content
+            .iter_entries_from(0)
+            .filter_map(convert)
+            .collect()
     }
 
     pub fn extend_history(&self, history: &mut LogHistory) {
         self.0
             .lock()
+            .content
             .iter_entries_from(0)
             .for_each(|entry| history.insert(entry.log_id));
     }
 
     pub fn estimate_length_from(&self, index: u64) -> u64 {
-        self.0
-            .lock()
-            .iter_entries_from(index)
-            .map(estimate_length)
-            .sum()
+        self.0.lock().content.estimate_length_from(index)
     }
 
     /// Returns whether `update` changed anything. The change is durable after [`Self::flush`].
@@ -272,7 +257,7 @@ impl RaftLogReader<Types> for LogStore {
             Bound::Unbounded => 0,
         };
         let log = self.0.lock();
-        let entries = log.iter_entries_from(start);
+        let entries = log.content.iter_entries_from(start);
         Ok(entries
             .take_while(|entry| range.contains(&entry.log_id.index))
             .cloned()
@@ -282,7 +267,7 @@ impl RaftLogReader<Types> for LogStore {
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         let mut length = 0;
         let log = self.0.lock();
-        let entries = log.iter_entries_from(start).take_while(|entry| {
+        let entries = log.content.iter_entries_from(start).take_while(|entry| {
             let has_capacity = length < REPLICATION_BATCH_LENGTH;
             length += estimate_length(entry);
             has_capacity && entry.log_id.index < end
@@ -359,9 +344,7 @@ impl RaftLogStorage<Types> for LogStore {
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         let mut log = self.0.lock();
         let is_in_log = log.content.contains(&log_id);
-        let purged_count = log.content.count_entries_before(log_id.index + 1);
-        log.content.entries.drain(..purged_count);
-        log.content.metadata.purged = Some(log_id);
+        log.content.purge_entries(log_id);
         let records = log.content.to_records();
         if !is_in_log {
             log.send_request(WriteRequest::Replace(records));

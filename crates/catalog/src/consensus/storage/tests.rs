@@ -1,13 +1,17 @@
 use std::fs;
 
 use openraft::{
-    EntryPayload, RaftSnapshotBuilder,
+    EntryPayload, LogIdOptionExt, RaftSnapshotBuilder,
     storage::{RaftLogStorage, RaftStateMachine},
 };
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
-use super::*;
-use crate::consensus::types::{Entry, LeaderId, LogId};
+use super::{
+    log_file::{LogContent, Record, estimate_length},
+    *,
+};
+use crate::consensus::types::{Entry, LeaderId, LogId, Proposal};
 
 const CACHE_SIZE: usize = 1 << 20;
 
@@ -238,4 +242,32 @@ async fn reservation_fails_until_the_log_is_loaded() {
     storage.load();
     storage.log.flush().await;
     assert!(storage.log.reserve_space(1).await.unwrap());
+}
+
+#[test]
+fn estimated_length_equals_the_sum_over_the_entries() {
+    let (mut content, mut rng) = (LogContent::default(), StdRng::seed_from_u64(1));
+    for _ in 0..2000 {
+        let first_index = content.metadata.purged.next_index();
+        let next_index = content.get_last_log_id().next_index();
+        let index = rng.random_range(first_index..=next_index);
+        match rng.random_range(0..50) {
+            0 => content.clear(),
+            1..3 => content.purge_entries(create_entry(index).log_id),
+            3..5 => content.apply_record(Record::Truncation {
+                first_removed_index: index,
+            }),
+            _ => content.apply_record(Record::Entry(Entry {
+                payload: EntryPayload::Normal(Proposal {
+                    command: vec![0; rng.random_range(0..100)].into(),
+                    voters_version: None,
+                }),
+                ..create_entry(next_index)
+            })),
+        }
+        for index in [0, index, next_index, next_index + 1] {
+            let expected: u64 = content.iter_entries_from(index).map(estimate_length).sum();
+            assert_eq!(content.estimate_length_from(index), expected);
+        }
+    }
 }
