@@ -170,6 +170,54 @@ async fn start_leaves_the_pages_on_disk() {
 }
 
 #[tokio::test]
+async fn large_snapshot_is_replaced_before_the_log_has_half_its_length() {
+    let cluster = create_cluster(1).await;
+    let (catalog, path) = (
+        cluster.get_catalog(0),
+        cluster.get_directory(0).join("snapshot"),
+    );
+    // The snapshot has the description of each retained generation.
+    let commit_description = async |length: usize| {
+        let base_generation = catalog.subscribe().borrow().generation();
+        let (id, time) = (
+            PublicationId {
+                base_generation,
+                nonce: 1000 + u128::from(base_generation),
+            },
+            2000,
+        );
+        let path = CatalogPath::parse("index").unwrap();
+        let change = Change::Put(path, Content::File(create_blob(0, base_generation)).into());
+        for command in [
+            Command::Begin { id, time },
+            Command::Stage {
+                id,
+                batch_index: 0,
+                changes: [change].into(),
+            },
+            Command::Commit {
+                id,
+                batch_count: 1,
+                durability_epoch: 0,
+                time,
+                description: "x".repeat(length),
+            },
+        ] {
+            catalog.propose(command).await.unwrap().unwrap();
+        }
+    };
+    let mut expected_length = 0;
+    for length in [1_200_000; 8] {
+        commit_description(length).await;
+        expected_length += length as u64;
+        wait_until("the snapshot has the description", async || {
+            fs::metadata(&path).unwrap().len() > expected_length
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn origin_catches_up_with_the_changed_pages() {
     let mut cluster = create_cluster(3).await;
     cluster.stop_origins([2]).await;

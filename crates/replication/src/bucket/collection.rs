@@ -123,9 +123,7 @@ fn plan_removals(
     };
     let (bucket, mut removals, mut is_takedown_held) = (state.get_bucket(), Vec::new(), false);
     for object in objects {
-        let members = (object.iter_locations())
-            .filter(|(blob, location)| bucket.get_location(*blob) == Some(*location))
-            .map(|(blob, _)| blob);
+        let members = bucket.iter_located_members(&object);
         let (needed, unneeded): (Vec<_>, Vec<_>) = members.partition(is_needed);
         let needed_size: u64 = needed.iter().map(|blob| blob.size).sum();
         if needed

@@ -42,9 +42,11 @@ use crate::{
     state::{CatalogState, FormatVersion, Outcome},
 };
 
-/// The snapshot file is written when the log after it exceeds both this length and half of its own, which
+/// The snapshot file is written when the log after it exceeds both this length and a fraction of its own, which
 /// keeps the bytes written proportional to the bytes proposed. A start applies that log again.
 const MIN_LOG_LENGTH_PER_SNAPSHOT: u64 = 1 << 20;
+/// That fraction. It is a half while the file has a long open publication, which each write repeats.
+const SNAPSHOT_LENGTH_PER_LOG_BYTE: u64 = 16;
 /// A byte of the log can change this many bytes of pages, which stay in memory until they are written.
 /// So a small cache lowers [`MIN_LOG_LENGTH_PER_SNAPSHOT`].
 const CACHE_SIZE_PER_LOG_BYTE: u64 = 64;
@@ -217,9 +219,8 @@ impl StateStore {
     fn is_log_longer(&self, applied: &Applied, length: u64) -> bool {
         let min_length =
             MIN_LOG_LENGTH_PER_SNAPSHOT.min(self.pages.cache_size as u64 / CACHE_SIZE_PER_LOG_BYTE);
-        let file_length = self.snapshot_file.lock().length;
         (self.log).estimate_length_from(applied.progress.log_id.next_index())
-            > length.max(min_length).max(file_length / 2)
+            > length.max(min_length)
     }
 
     /// Tells whether Raft should take a snapshot, after which it purges the log.
@@ -228,26 +229,34 @@ impl StateStore {
             self.snapshot.lock().clone(),
             *self.directory.removal_length.lock(),
         );
-        self.is_log_longer(&snapshot, MAX_UNPURGED_LOG_LENGTH.min(catalog_length / 2))
+        let file_length = self.snapshot_file.lock().length;
+        let max_length = (MAX_UNPURGED_LOG_LENGTH.min(catalog_length / 2)).max(file_length / 2);
+        self.is_log_longer(&snapshot, max_length)
     }
 
     /// Tells whether to write the snapshot file even if Raft takes no snapshot.
     pub fn is_save_due(&self) -> bool {
-        let (saved, applied) = (
-            self.snapshot_file.lock().applied.clone(),
-            self.get_applied(),
-        );
+        let (saved, file_length) = {
+            let file = self.snapshot_file.lock();
+            (file.applied.clone(), file.length)
+        };
+        let applied = self.get_applied();
         let (old, new) = (&saved.catalog, &applied.catalog);
-        let has_ended_publication = old.iter_publications().any(|(id, _)| {
-            new.get_reserved_blobs(id).is_none()
-                && (old.get_reserved_blobs(id))
-                    .is_some_and(|batches| batches.len() > MAX_ENDED_BATCH_COUNT)
-        });
+        let long_ids = Vec::from_iter(old.iter_publications().map(|(id, _)| id).filter(|id| {
+            (old.get_reserved_blobs(*id))
+                .is_some_and(|batches| batches.len() > MAX_ENDED_BATCH_COUNT)
+        }));
+        let has_ended_publication =
+            (long_ids.iter()).any(|id| new.get_reserved_blobs(*id).is_none());
+        let max_length = match long_ids.is_empty() {
+            true => file_length / SNAPSHOT_LENGTH_PER_LOG_BYTE,
+            false => file_length / 2,
+        };
         let is_migrated =
             saved.progress.log_id.is_some() && old.get_format_version() < FormatVersion::SEVENTH;
         new.get_format_version() >= FormatVersion::SEVENTH
             && applied.progress.log_id > saved.progress.log_id
-            && (is_migrated || has_ended_publication || self.is_log_longer(&saved, 0))
+            && (is_migrated || has_ended_publication || self.is_log_longer(&saved, max_length))
     }
 
     /// Writes the snapshot file, and returns its state. Repeats a failed write.

@@ -222,6 +222,16 @@ impl BucketState {
         })
     }
 
+    /// Iterates over the members of the recorded `object` whose locations point to it. If all do, it reads no
+    /// location, so that a pass over the bucket does not fill the cache with them.
+    pub fn iter_located_members(&self, object: &StoredObject) -> impl Iterator<Item = BlobRef> {
+        let has_all = (self.objects.get(&object.name.id))
+            .is_some_and(|entry| entry.location_count as usize == object.members.len());
+        (object.iter_locations())
+            .filter(move |(blob, location)| has_all || self.get_location(*blob) == Some(*location))
+            .map(|(blob, _)| blob)
+    }
+
     /// Iterates in order over the objects from `first_epoch` on that are not retired.
     pub fn iter_objects(&self, first_epoch: u32) -> impl Iterator<Item = StoredObject> {
         let last_earlier = (first_epoch.checked_sub(1)).map_or(ObjectId::default(), |epoch| {

@@ -134,6 +134,20 @@ fn pack_is_retired_only_when_no_location_points_to_it() {
 }
 
 #[test]
+fn located_members_exclude_released_moved_and_repeated_ones() {
+    let mut state = create_bucket_site();
+    let packs = ["a b", "c d", "e f", "f g", "h h i"].map(|contents| state.record_pack(contents));
+    let release = state.plan_release("c");
+    state.apply_bucket(release).unwrap();
+    for (pack, expected) in packs.iter().zip(["a b", "d", "e", "f g", "h i"]) {
+        assert_eq!(
+            Vec::from_iter(state.get_bucket().iter_located_members(pack)),
+            Vec::from_iter(expected.split(' ').map(hash_content))
+        );
+    }
+}
+
+#[test]
 fn delayed_record_never_names_a_deleted_object() {
     let mut state = create_bucket_site();
     let object = state.record_pack("a");
