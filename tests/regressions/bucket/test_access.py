@@ -62,6 +62,18 @@ def test_client_that_only_misses_is_refused_and_cached_content_is_not():
         assert cluster.fetch_path("/hello.txt")[0] == 200
 
 
+@pytest.mark.bug("H460")
+def test_requests_that_share_a_fetch_are_charged_once():
+    """Each request that waited for one read of the bucket counted as a read, so a popular new file got 503."""
+    content = create_content(0, 4 * KIB)
+    with S3Server() as server, BucketCluster(server, 1, origin_settings=["admission.bucket_read_rate=1MiB"]) as cluster:
+        cluster.publish_files({"popular": content})
+        cluster.proxy.delay = 0.6
+        responses = fetch_responses(cluster, ["/popular"] * (1 if IS_CONTROL else 64))
+        assert [body for _, body in responses if b"bucket_reads" in body] == []
+        cluster.check_files({"popular": content})
+
+
 @pytest.mark.bug("X210")
 def test_secret_key_in_the_endpoint_is_not_printed():
     """With an endpoint of the form http://KEY:SECRET@HOST, each failed request logged the secret key."""

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_store::{BlobRef, BlobStore, Segment};
+use splitkey_store::{BlobRef, BlobStore, RemoteReader, Segment};
 
 use super::{
     ClientShare, EdgeShare, Refusal, Resource::BucketReads, budget::Charge,
@@ -23,23 +23,61 @@ const MAX_CHARGED_SEGMENT_COUNT: usize = 4;
 const MAX_COST_FRACTION: f64 = 1.0 / 4.0;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// Returns 0 unless only a bucket has the content, and `store` has not cached the start of `range`.
-pub(crate) fn estimate_read_cost(store: &BlobStore, blob: BlobRef, range: Range<u64>) -> u64 {
-    let Some(reader) = store
-        .get_remote_reader()
-        .filter(|reader| reader.is_metered())
-    else {
-        return 0;
-    };
-    let segments = Segment::list_overlapping(blob, range).take(MAX_CHARGED_SEGMENT_COUNT);
-    (segments.filter(|segment| !reader.is_cached(*segment)))
-        .map(|segment| segment.size().max(MIN_SEGMENT_COST))
-        .sum()
+/// A read that must wait for the bucket. Of those that share one fetch, only the first is charged.
+pub(crate) struct BucketRead<'a> {
+    reader: &'a RemoteReader,
+    uncharged_segments: Vec<Segment>,
+}
+
+impl<'a> BucketRead<'a> {
+    /// Returns `None` unless only a bucket has the content, and `store` has not cached the start of `range`.
+    pub fn find_miss(
+        store: &'a BlobStore,
+        blob: BlobRef,
+        range: Range<u64>,
+        now: Instant,
+    ) -> Option<Self> {
+        let reader = (store.get_remote_reader()).filter(|reader| reader.is_metered())?;
+        let segments = Segment::list_overlapping(blob, range).take(MAX_CHARGED_SEGMENT_COUNT);
+        let mut missed = segments
+            .filter(|segment| !reader.is_cached(*segment))
+            .peekable();
+        missed.peek()?;
+        let uncharged = missed.filter(|segment| !reader.is_fetch_charged(*segment, now));
+        Some(Self {
+            reader,
+            uncharged_segments: uncharged.collect(),
+        })
+    }
+
+    fn compute_cost(&self) -> u64 {
+        (self.uncharged_segments.iter())
+            .map(|segment| segment.size().max(MIN_SEGMENT_COST))
+            .sum()
+    }
+
+    fn record_charges(self, now: Instant) {
+        for segment in self.uncharged_segments {
+            self.reader.record_charge(segment, now);
+        }
+    }
+
+    pub fn charge_client(self, client: &ClientShare, now: Instant) -> Result<(), Refusal> {
+        client.admit_bucket_read(self.compute_cost(), now)?;
+        self.record_charges(now);
+        Ok(())
+    }
+
+    /// For a fill that no response of this origin has caused. It waits instead of refusing, since a response
+    /// of another origin may have.
+    pub async fn charge_edge(self, edge: &EdgeShare) {
+        edge.acquire_bucket_read(self.compute_cost()).await;
+        self.record_charges(Instant::now());
+    }
 }
 
 impl ClientShare {
-    /// `cost` is a result of [`estimate_read_cost`].
-    pub fn admit_bucket_read(&self, cost: u64, now: Instant) -> Result<(), Refusal> {
+    fn admit_bucket_read(&self, cost: u64, now: Instant) -> Result<(), Refusal> {
         if cost == 0 {
             return Ok(());
         }
@@ -56,9 +94,7 @@ impl ClientShare {
 }
 
 impl EdgeShare {
-    /// Like [`ClientShare::admit_bucket_read`], for a fill that no response of this origin has caused.
-    /// It waits instead of refusing, since a response of another origin may have.
-    pub(crate) async fn acquire_bucket_read(&self, cost: u64) {
+    async fn acquire_bucket_read(&self, cost: u64) {
         let try_acquire = || {
             let (mut budgets, mut account) = self.lock_budgets();
             let budget = budgets[BucketReads].advance_to(Instant::now());

@@ -33,7 +33,7 @@ use splitkey_link::{fill::WriteLimiter, frame::ClientPrefix};
 
 pub use self::config::AdmissionConfig;
 pub(crate) use self::{
-    bucket_reads::estimate_read_cost,
+    bucket_reads::BucketRead,
     catalog_reads::CatalogReadPermit,
     client::{ClientShare, ConnectionPermit, Reservation},
     cold::{ColdBody, ColdPermit},

@@ -10,7 +10,7 @@ use splitkey_store::{BlobRef, RendezvousSeed};
 
 use super::{Context, Environment, Peer};
 use crate::{
-    admission::{ClientShare, estimate_read_cost},
+    admission::{BucketRead, ClientShare},
     fill::is_pushable,
     metrics::{METRICS, SentKind},
 };
@@ -67,8 +67,9 @@ pub(super) fn add_pipelined_lookups(
             && body.get_length() >= blob.size
             && context.peer.may_push(blob, context.environment)
         {
-            let read_cost = estimate_read_cost(&context.environment.store, blob, 0..blob.size);
-            if client.admit_bucket_read(read_cost, context.now).is_err() {
+            let (store, now) = (&context.environment.store, context.now);
+            let bucket_read = BucketRead::find_miss(store, blob, 0..blob.size, now);
+            if bucket_read.is_some_and(|read| read.charge_client(client, now).is_err()) {
                 return;
             }
             lookups.push(LookupRequest {

@@ -26,7 +26,7 @@ use super::{
     unread::{HEAD_COST, SMALL_LISTING_LENGTH, estimate_cost},
 };
 use crate::{
-    admission::{BodyPermit, ColdBody, Queue, Refusal, Stage, Work, estimate_read_cost},
+    admission::{BodyPermit, BucketRead, ColdBody, Queue, Refusal, Stage, Work},
     lease::needs_saved_lease,
     traffic::RequestedContent,
 };
@@ -523,16 +523,18 @@ impl Established {
             let store = &environment.store;
             // A hot blob is in the memory of the taggers, whatever the disk has evicted.
             let is_exempt = cold_body.is_none() && blob.size <= SEGMENT_SIZE;
-            let read_cost = if is_exempt {
-                0
+            let bucket_read = if is_exempt {
+                None
             } else {
-                estimate_read_cost(store, blob, range.clone())
+                BucketRead::find_miss(store, blob, range.clone(), *now)
             };
             let needs_failing_bucket = store.get_source_role() == SourceRole::FailingPrimary
                 && !store.is_range_cached(blob, range.clone());
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
-            if is_unknown || read_cost > 0 || needs_failing_bucket {
-                self.client.admit_bucket_read(read_cost, *now)?;
+            if is_unknown || bucket_read.is_some() || needs_failing_bucket {
+                if let Some(read) = bucket_read {
+                    read.charge_client(&self.client, *now)?;
+                }
                 let needs_content = is_unknown
                     && mode == Mode::Split
                     && length >= blob.size

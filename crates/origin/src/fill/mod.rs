@@ -32,7 +32,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub use self::{gateways::EdgeDistances, prefetch::prefetch, sent::SentBlobs};
 pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
 use crate::{
-    admission::{Admission, EdgeShare, estimate_read_cost},
+    admission::{Admission, BucketRead, EdgeShare},
     metrics::{SentKind, count_sent_bytes},
 };
 
@@ -224,9 +224,11 @@ impl Transfer {
         let remote_read_permits = &self.edge.remote_read_permits[usize::from(self.unit.is_bulk())];
         let _remote_read_permit = remote_read_permits.acquire().await;
         let (store, blob) = (&self.server.store, self.unit.segment().blob);
-        if !store.is_pinned(blob) {
-            let read_cost = estimate_read_cost(store, blob, self.unit.range());
-            self.edge.share.acquire_bucket_read(read_cost).await;
+        if !store.is_pinned(blob)
+            && let Some(read) =
+                BucketRead::find_miss(store, blob, self.unit.range(), Instant::now())
+        {
+            read.charge_edge(&self.edge.share).await;
         }
         let content = (reader.read_range(blob, self.unit.range())).await?;
         let permit = permits.acquire_owned().await.ok();

@@ -40,6 +40,10 @@ const ENTRY_OVERHEAD: u64 = 512;
 const MAX_ANSWER_COUNT: usize = 4096;
 /// A request for an absent blob asks again every few milliseconds until its timeout.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(100);
+/// As many as an origin admits at once by default.
+const MAX_CHARGE_COUNT: usize = 16_384;
+/// Of a charge whose fetch never starts.
+const CHARGE_LIFETIME: Duration = Duration::from_secs(6);
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A range within one segment.
@@ -94,6 +98,8 @@ struct ReaderState {
     /// For owned segments, and for the others. A fetch of those waits for one of their owner's, so with
     /// shared permits two origins could wait for each other.
     fetch_permits: [Semaphore; 2],
+    /// The segments whose next or running fetch has been charged to some client, with the expiry of that.
+    charges: Cache<Segment, Instant>,
     answers: Cache<(BlobRef, Range<u64>), Answer>,
     queries: SingleFlight<(BlobRef, Range<u64>), bool>,
     query_permits: Semaphore,
@@ -130,6 +136,7 @@ impl RemoteReader {
             marks: ReadAheadMarks::new(),
             fetches: SingleFlight::new(runtime.clone()),
             fetch_permits: [(); 2].map(|()| Semaphore::new(MAX_FETCHED_CHUNK_COUNT)),
+            charges: Cache::new(MAX_CHARGE_COUNT),
             answers: Cache::new(MAX_ANSWER_COUNT),
             queries: SingleFlight::new(runtime.clone()),
             query_permits: Semaphore::new(MAX_QUERY_COUNT),
@@ -157,6 +164,16 @@ impl RemoteReader {
         self.get_disk_cache()
             .is_some_and(|cache| cache.contains(segment))
             || (self.0.contents).contains_key(&FetchUnit::from_segment(segment))
+    }
+
+    /// Makes [`Self::is_fetch_charged`] true until a fetch of `segment` ends, with any result.
+    pub fn record_charge(&self, segment: Segment, now: Instant) {
+        self.0.charges.insert(segment, now + CHARGE_LIFETIME);
+    }
+
+    /// Tells whether a read of `segment` would join a fetch that has been charged to some client.
+    pub fn is_fetch_charged(&self, segment: Segment, now: Instant) -> bool {
+        (self.0.charges.peek(&segment)).is_some_and(|expiry| now < expiry)
     }
 
     /// Tells whether a response with `range` of `blob` may start. From a bucket it fetches the first
@@ -302,6 +319,7 @@ impl RemoteReader {
     ) -> impl Future<Output = Option<Arc<VerifiedSegment>>> + use<> {
         let (state, key, segment) = (self.0.clone(), unit.clone(), unit.segment);
         let fetch = async move {
+            scopeguard::defer! { state.charges.remove(&segment); }
             // Checked within the flight, because an earlier one may have just ended.
             if let Some(cached) = state.contents.get(&unit) {
                 return Some(cached);
