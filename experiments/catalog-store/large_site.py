@@ -2,11 +2,13 @@
 
     SPLITKEY=target/release/splitkey PYTHONPATH=tests python3 experiments/catalog-store/large_site.py DISK_DIRECTORY
 
-It needs 22 GB in DISK_DIRECTORY, 8 GB in TMPDIR, which should be a tmpfs, and about an hour.
+It needs root, 22 GB in DISK_DIRECTORY, 8 GB in TMPDIR, which should be a tmpfs, and about an hour. The environment
+variable PATHS_PER_ARCHIVE scales all of that, and the catalog's cache.
 """
 
 import bisect
 import concurrent.futures
+import contextlib
 import os
 import random
 import re
@@ -16,14 +18,19 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from regressions.support.bucket import BucketCluster, S3Server
-from regressions.support.cluster import write_files
+from regressions.support.cluster import signal_node, write_files
 from regressions.support.commands import run_checked
 from regressions.support.http_client import open_connection
 
-ARCHIVE_COUNT, PATHS_PER_ARCHIVE, ARCHIVES_PER_VERSION = 100, 1_000_000, 10
+ARCHIVE_COUNT, ARCHIVES_PER_VERSION = 100, 10
+PATHS_PER_ARCHIVE = int(os.environ.get("PATHS_PER_ARCHIVE", "1000000"))
+CACHE_SETTING = (
+    f"consensus.catalog_cache_size={2048 * PATHS_PER_ARCHIVE // 1_000_000}MiB"
+)
 
 
 def format_path(index):
@@ -94,14 +101,37 @@ def look_up_random_path(connection, archive_count):
     return response.status
 
 
-def measure_restart(cluster, archive_count=ARCHIVE_COUNT):
-    """Kills the origin, and drops its files from the kernel's cache."""
+@contextlib.contextmanager
+def move_to_disk(cluster: BucketCluster, image_path: Path) -> Iterator[str]:
+    """Gives the origin an ext4 file system of its own, whose reads bypass the host's cache. Yields the device."""
     [origin] = cluster.origins
+    directory = origin["data_directory"]
     cluster.kill_node(origin)
-    for path in cluster.list_files(origin, "catalog"):
-        with open(path, "rb") as file:
-            os.fsync(file.fileno())
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    subprocess.run(["mkfs.ext4", "-q", "-d", directory, image_path, "40G"], check=True)
+    device = subprocess.check_output(
+        ["losetup", "--direct-io=on", "--find", "--show", image_path], text=True
+    ).strip()
+    image_path.unlink()
+    try:
+        subprocess.run(["mount", device, directory], check=True)
+        cluster.start_node(origin)
+        cluster.wait_until_ready(origin)
+        yield device
+    finally:
+        cluster.kill_node(origin)
+        subprocess.run(["umount", directory], check=False)
+        subprocess.run(["losetup", "--detach", device], check=True)
+
+
+def measure_restart(cluster, device, archive_count=ARCHIVE_COUNT):
+    """Simulates a power loss: the shutdown of the file system flushes neither data nor journal."""
+    [origin] = cluster.origins
+    directory = origin["data_directory"]
+    signal_node(cluster, origin, signal.SIGSTOP)
+    subprocess.run(["xfs_io", "-x", "-c", "shutdown", directory], check=True)
+    cluster.kill_node(origin)
+    subprocess.run(["umount", directory], check=True)
+    subprocess.run(["mount", device, directory], check=True)
     start_time = time.monotonic()
     cluster.start_node(origin)
     while True:
@@ -148,7 +178,7 @@ def measure_lookups(cluster, lookup_count):
 
 
 def measure_change_lists(cluster, list_count, archive_count=ARCHIVE_COUNT):
-    """Each list replaces 100 files, all over one archive, with new content."""
+    """Each list replaces 100 files, all over one archive, with new content. Returns the last list's files."""
     durations = []
     for _ in range(list_count):
         with tempfile.TemporaryDirectory() as directory:
@@ -156,7 +186,8 @@ def measure_change_lists(cluster, list_count, archive_count=ARCHIVE_COUNT):
                 format_path(index)
                 for index in random.sample(range(PATHS_PER_ARCHIVE), 100)
             ]
-            write_files(directory, {f"source/{path}": os.urandom(16) for path in paths})
+            files = {path: os.urandom(16) for path in paths}
+            write_files(f"{directory}/source", files)
             Path(directory, "list").write_text("\n".join(paths))
             prefix = f"/archive-{random.randrange(archive_count):03}"
             arguments = (
@@ -171,20 +202,22 @@ def measure_change_lists(cluster, list_count, archive_count=ARCHIVE_COUNT):
         f"{list_count} lists of 100 changes: seconds {describe_values(durations)}",
         flush=True,
     )
+    return {f"{prefix[1:]}/{path}": content for path, content in files.items()}
 
 
 if __name__ == "__main__":
     with S3Server() as server, tempfile.TemporaryDirectory() as source:
-        scratch_directory, tempfile.tempdir = tempfile.gettempdir(), sys.argv[1]
-        site = BucketCluster(server, 1, 1, ["publishing.audit_interval=100h"])
+        site = BucketCluster(
+            server, 1, 1, ["publishing.audit_interval=100h", CACHE_SETTING]
+        )
         site.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{server.port}"
-        tempfile.tempdir = scratch_directory
-        with site:
+        with site, move_to_disk(site, Path(sys.argv[1], "origin.ext4")) as disk:
             import_site(site, source)
             print(f"import: {describe_memory(site)}")
-            for _ in range(3):
-                measure_change_lists(site, 50)
-                measure_restart(site)
+            for _ in range(5):
+                confirmed_files = measure_change_lists(site, 30)
+                measure_restart(site, disk)
+                site.check_files(confirmed_files)
             time.sleep(30)
             for count in (1000, 5000, 30_000, 5000):
                 measure_lookups(site, count)
