@@ -29,6 +29,15 @@ pub(super) struct TimeBounds {
     pub latest: u64,
 }
 
+impl TimeBounds {
+    /// Returns the time nearest to `reached_time` within the bounds. They differ while one voter is silent
+    /// and another's clock is wrong. A time that is known to have passed then excludes a slow clock, and
+    /// does not admit a fast one.
+    pub fn select_time(&self, reached_time: u64) -> u64 {
+        reached_time.min(self.latest).max(self.earliest)
+    }
+}
+
 fn compute_bounds(view: &ClusterView, readings: &[(&str, u64)]) -> Option<TimeBounds> {
     let is_majority = |is_counted: &dyn Fn(u64) -> bool| {
         view.is_quorum(|voter| {
@@ -146,6 +155,19 @@ mod tests {
                 bounds.map(|bounds| (bounds.earliest, bounds.latest)),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn reached_time_decides_only_between_clocks_that_differ() {
+        for (earliest, latest, reached_time, expected) in [
+            (1, 100, 90, 90),
+            (100, 900, 90, 100),
+            (100, 100, 900, 100),
+            (100, 100, 0, 100),
+        ] {
+            let bounds = TimeBounds { earliest, latest };
+            assert_eq!(bounds.select_time(reached_time), expected, "{bounds:?}");
         }
     }
 }

@@ -2,6 +2,8 @@
 
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 
 CLOCK_LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
@@ -56,11 +58,8 @@ class AdjustableClock:
     """
 
     def __init__(self, cluster, origins, shifts_monotonic=False):
-        self.offset_file, library, environment = (
-            cluster.directory / "clock-offset",
-            cluster.directory / "clock.so",
-            cluster.environment,
-        )
+        directory = Path(tempfile.mkdtemp(prefix="clock-", dir=cluster.directory))
+        self.offset_file, library, environment = directory / "offset", directory / "clock.so", cluster.environment
         self.offset_file.write_bytes(bytes(8))
         subprocess.run(
             ["cc", f"-DSHIFTS_MONOTONIC={shifts_monotonic:d}", "-shared", "-fPIC", "-o", library, "-x", "c", "-"],

@@ -18,7 +18,7 @@ const MAX_DESCRIPTION_LENGTH: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenerationSummary {
     pub generation: u64,
-    /// Unix time in seconds, by the clock of the origin that proposed the commit.
+    /// Unix time in seconds, which a wrong minority of the voters' clocks does not advance.
     pub published_at: u64,
     pub description: String,
     pub change_count: u64,

@@ -99,6 +99,15 @@ impl CatalogState {
         Some(&self.publications.get(&id)?.provenance)
     }
 
+    /// Returns the latest Unix time that the current generation or the publication `id` has recorded.
+    pub fn get_recorded_time(&self, id: PublicationId) -> u64 {
+        let generation = self.get_history().generations.get(&self.generation);
+        let published_at = generation.map_or(0, |generation| generation.summary.published_at);
+        (self.publications.get(&id)).map_or(published_at, |publication| {
+            published_at.max(publication.opened_at.max(publication.renewed_at))
+        })
+    }
+
     pub fn is_abandoned(&self, id: PublicationId) -> bool {
         let publication = self.publications.get(&id);
         publication.is_some_and(|publication| publication.phase == Phase::Abandoned)

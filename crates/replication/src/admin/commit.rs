@@ -84,11 +84,17 @@ impl CommitBuilder {
 
     /// `state` has the publication, and precedes the count of its blobs' copies.
     pub async fn build_request(
-        &self,
+        &mut self,
         state: &CatalogState,
         commit: Commit,
         peer: Option<&PeerIdentity>,
     ) -> CommitRequest {
+        if state.get_format_version() >= FormatVersion::SEVENTH {
+            // The commit records this time for the next one, so it must not be too late.
+            let time = self.time.select_time(state.get_recorded_time(commit.id));
+            (self.time.earliest, self.time.latest) = (time, time);
+            self.started_at = self.clocks_read_at;
+        }
         let provenance = state.get_publication_provenance(commit.id);
         let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
         let granted_prefixes = peer
@@ -186,7 +192,7 @@ pub(super) async fn commit_with_state(
             .await
     };
     let read_clocks = CommitBuilder::read_clocks(replicator);
-    let ((), builder, ()) = tokio::try_join!(count_copies, read_clocks, replication.map(Ok))?;
+    let ((), mut builder, ()) = tokio::try_join!(count_copies, read_clocks, replication.map(Ok))?;
     let mut request = builder.build_request(state, commit, peer).await;
     let admission = replicator.0.commit_queue.get_admission(can_upload);
     let propose_request = async |request| {

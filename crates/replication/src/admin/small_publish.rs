@@ -188,7 +188,7 @@ async fn prepare_commit(
         (replicator.push_to_members(&view, blobs.clone(), contents)).await?;
         Ok((state, view))
     };
-    let ((state, view), builder) =
+    let ((state, view), mut builder) =
         tokio::try_join!(store_blobs, CommitBuilder::read_clocks(replicator))?;
     if !blobs.is_empty() && replicator.writes_to_bucket() {
         return Err(RequestError::Unavailable("the store has moved".into()));
