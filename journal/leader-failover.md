@@ -129,7 +129,7 @@ The loss is a trial's longest publish minus its median. The host's load average 
   could not fetch its blobs. We inferred that it had joined their downloads from the paused origin, which last until its keep-alive fails. The first run after the change seemed to confirm
   that, but the second did not: 5 of 36 trials in all still lost over 4.5 s. That gain is not established; the next section has the cause.
 
-**The floor.** With round trip R, openraft gives up a heartbeat after one interval, so the interval is 1.2 R. The lease must outlast an interval and a round trip, and is 3 R.
+**The floor.** With round trip R, the heartbeat interval was 1.2 R; one heartbeat is in flight at a time, so it cannot be under R. The lease must outlast an interval and a round trip, and is 3 R.
 The random timeout must exceed the interval, and is 1.5 to 3 R; the first of four voters waits 1.8 R on average. Pre-vote, vote and the first commit take 3 R. That is 7.8 R, or
 1.4 s, and 1.6 s in the worst draw without a split vote. With no margin at all it would be 6 R, or 1.1 s, and any jitter would cause an election.
 
@@ -160,3 +160,32 @@ The three trials still over 2 s were not traced. No timeout bounds the loss: the
 more content. **The target of 2 s is met in 45 of 48 trials.**
 
 One early run with three origins ended with "a publish failed". It did not recur in 42 trials with three origins, 5 of them before these changes, and its cause is unknown.
+
+## Origins that are short of CPU time
+
+[H402](bugs/h402-starved-restart-refusals.md) has the causes. Its case stops each of five origins for random times, independently, beside a publisher and eight clients. It counts the
+elections in 20 s, after 10 s of that load, and then restarts two followers in place. Each cell is one run, on a host with a load average of 150 to 400.
+
+| Longest stop; longest run between stops | Before: elections, refusals | After |
+|---|---|---|
+| 0.3 s; 0.1 s | 0, 0 | Not run |
+| 0.3 s; 0.4 s (the case) | 18, 2 | 2, 0 |
+| 0.5 s; 0.5 s | 17, 0 | 0, 0 |
+| 0.6 s; 1.2 s | 17, 4 | 2, 0 |
+
+Our first guess was that heavier starvation would show more. But in the first row even the shortest of four round trips is long, so the old timeout adapted. The harm came from stops between fast moments.
+The three changes were measured together; in the last row no origin ended with a raised timeout, so the leader's later silence seems to matter most.
+
+| Option | Verdict |
+|---|---|
+| Double the timeout after each election whose loser is alive | A single pause or partition would slow the next failover |
+| Follow the peak to the farthest voter | One slow origin would slow every failover |
+| Follow the peak in steps of 15% | Each step restarts Raft, and peaks vary |
+| The third-longest of 20 probes, at the majority, in two steps (chosen) | The probes exist for the detection of slow origins |
+| Silence a leader with `runtime_config().heartbeat(false)` | A repeated append would still keep a follower from voting, so the transport refuses both |
+
+We also ran the fault suite's healthy restarts with eight origins, on three cores beside 24 busy loops, both development builds at the same time. From the 90th to the 300th second,
+the old one refused 706 of 40,101 requests with `no_quorum`, and the new one none of 43,633. Neither run finished: other work with a higher priority took the cores.
+
+Twice in the new build's run, round trips reached 0.5 to 1.3 s, and it had no leader for 20 s. Votes, probes and connection attempts still had their fixed second, and each that expired
+closed the peer's connections. That timeout is now at least the election timeout. The table's figures precede this change.

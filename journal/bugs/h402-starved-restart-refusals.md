@@ -1,7 +1,13 @@
-# H402: a starved machine refuses requests during restarts in place (open)
+# H402: origins that were short of CPU time kept changing their leader
 
 - **Found by:** the fault suite, in four runs of 5 to 8 origins beside builds and tests, at load averages of 200 to 650 on 32 cores.
-- **Symptom:** 32 to 146 requests got `no_quorum` after 1.5 s while healthy origins restarted in place. In one run, the restart itself was refused.
-- **Cause:** not traced. In the two runs whose logs were read at that moment, the leader changed about once a second. Origins measured round trips of 100 to 250 ms on loopback, so a lack of CPU time is the suspect.
-  The suite has not run on an idle machine with catalog format 7, so a fault of the restart itself is not ruled out.
-- **Test:** none; seed 3 of `scripts/test-faults` showed it.
+- **Symptom:** 32 to 146 requests got `no_quorum` after 1.5 s while healthy origins restarted in place. In one run, the restart itself was refused. The leader changed about once a second.
+- **Causes:** neither the restart nor the handover of a slow leader; five origins that stop for up to 0.3 s at a time show it without them.
+  1. openraft silenced a leader for 1 s once its last acknowledged heartbeat was 250 ms old, without sending another. So a stop of 150 ms, or a new leader's late first reply, forced an election.
+  2. The election timeout followed the shortest of four round trips, which load hardly raises. If it did rise, one short sample a minute later set it back in the middle of the load.
+  3. The heartbeat interval grew with the leader's timeout, while a restarted follower still had the shortest.
+  4. Under still more load, requests between origins exceeded their fixed timeout of 1 s, which closed their connections and added handshakes.
+- **Fix:** a leader falls silent only after an election timeout and two of its own ticks without a quorum. The timeout doubles or quadruples while a majority often answers late, and falls once it has been too long
+  for a whole minute. The heartbeat interval is constant, and the request timeout is at least the election timeout. See [leader failover](../leader-failover.md#origins-that-are-short-of-cpu-time).
+- **Cost:** for a minute after such a load, a failover takes up to 2 s instead of 0.5 s, and an origin that is cut off holds requests for up to 6 s before it refuses them.
+- **Test:** `H402`.

@@ -185,7 +185,7 @@ impl Node {
     /// Fails if any origin that answers knows `author` as revoked. A command that needs no quorum
     /// may reach an origin whose disk is new or old.
     async fn check_author(&self, author: &PeerIdentity) -> anyhow::Result<()> {
-        let (transport, timeout) = (&self.transport, self.transport.request_timeout);
+        let (transport, timeout) = (&self.transport, self.transport.get_request_timeout());
         let request = Request::CheckRevocation(author.format_revocation_key());
         let survey = self.survey_origins(&[]).await;
         let peers = (survey.reports.keys()).filter(|name| **name != self.endpoint.name);

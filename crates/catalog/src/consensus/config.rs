@@ -16,7 +16,8 @@ pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 #[serde(deny_unknown_fields, default)]
 pub struct ConsensusConfig {
     /// Longest silence of the leader before a voter starts an election. It grows to six round trips
-    /// to the farthest voter. Heartbeats are sent five times as often.
+    /// to the farthest voter, and up to fourfold while a majority often answers late. Heartbeats are sent
+    /// five times as often as it is set to.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
     /// How long a request waits for a majority of the voters before it is refused. It grows in
@@ -96,17 +97,19 @@ impl ConsensusConfig {
     }
 }
 
-pub(super) fn build_raft_config(election_timeout: Duration) -> openraft::Config {
+/// `heartbeat_interval` does not grow with `election_timeout`, which may still be shorter on a follower.
+pub(super) fn build_raft_config(
+    election_timeout: Duration,
+    heartbeat_interval: Duration,
+) -> openraft::Config {
     // A follower of openraft waits for `election_timeout_max` (the leader's lease) and then
     // for a random time between the minimum and the maximum.
     let timeout = election_timeout.as_millis() as u64;
     let config = openraft::Config {
-        heartbeat_interval: timeout / u64::from(HEARTBEATS_PER_TIMEOUT),
+        heartbeat_interval: heartbeat_interval.as_millis() as u64,
         election_timeout_min: timeout / 4,
         election_timeout_max: timeout / 2,
         enable_pre_vote: Some(true),
-        // A leader that reaches only a minority falls silent, so that this minority may vote.
-        quorum_loss_probe_interval: Some(timeout * 2),
         backoff: Some("20ms ...200ms".into()),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 32,

@@ -83,7 +83,7 @@ impl RaftNetworkFactory<Types> for Network {
             network: self.clone(),
             node_id,
             endpoint: member.endpoint.clone(),
-            append_timeout: self.transport.request_timeout,
+            append_timeout: self.transport.get_request_timeout(),
         }
     }
 }
@@ -111,7 +111,7 @@ impl PeerClient {
             Request::ToIncarnation(self.node_id, request),
         );
         let result = transport
-            .call(&self.endpoint, &request, transport.request_timeout)
+            .call(&self.endpoint, &request, transport.get_request_timeout())
             .await;
         Ok(result.map_err(convert_error)?)
     }
@@ -171,6 +171,9 @@ impl AppendPipeline<'_> {
             Some(stream) => (None, stream),
             None => match self.requests.next().await {
                 None => return Ok(None),
+                Some(request) if *transport.suspended_vote.lock() == Some(request.vote) => {
+                    anyhow::bail!("this leader has lost its quorum")
+                }
                 request => (
                     request,
                     transport.acquire_connection(&self.client.endpoint).await?,
@@ -194,7 +197,7 @@ impl AppendPipeline<'_> {
         let result = run_with_timeout(timeout, exchange).await;
         self.client.append_timeout = (2 * start_time.elapsed())
             .min(MAX_APPEND_TIMEOUT)
-            .max(transport.request_timeout);
+            .max(transport.get_request_timeout());
         let reply =
             result.inspect_err(|_| transport.close_idle_connections(&self.client.endpoint))?;
         self.unanswered_count -= 1;

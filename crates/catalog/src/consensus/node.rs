@@ -226,7 +226,11 @@ impl Node {
             *self.election_timeout.lock() = timeout;
             // A request that arrives during a write may have to wait for an election.
             let factor = timeout.div_duration_f64(self.config.election_timeout);
-            (self.barrier).set_timeout(self.config.barrier_timeout.mul_f64(factor));
+            let barrier_timeout = self.config.barrier_timeout.mul_f64(factor);
+            // An expired request closes its connections, and their handshakes add to the load.
+            let request_timeout = self.config.get_request_timeout().max(timeout);
+            self.barrier.set_timeouts(barrier_timeout, request_timeout);
+            self.transport.set_request_timeout(request_timeout);
         };
         self.restart_raft(self.get_position().node_id, set_timeout)
             .await
@@ -311,7 +315,10 @@ impl Node {
         let log = self.storage.log.clone();
         let raft = Raft::new(
             node_id,
-            Arc::new(build_raft_config(self.get_election_timeout())),
+            Arc::new(build_raft_config(
+                self.get_election_timeout(),
+                self.config.get_heartbeat_interval(),
+            )),
             network,
             log,
             state_machine,

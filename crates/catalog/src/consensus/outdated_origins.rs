@@ -62,7 +62,7 @@ impl Node {
         let (transport, request) = (&self.transport, Request::GetLatestFormat);
         let stream = (transport.open_connection(&transport.resolve_endpoint(peer))).await?;
         let latest_format: FormatVersion =
-            (transport.exchange_messages(peer, stream, &request, transport.request_timeout))
+            (transport.exchange_messages(peer, stream, &request, transport.get_request_timeout()))
                 .await?;
         let mut outdated = transport.outdated_origins.0.lock();
         if latest_format >= MIN_PEER_FORMAT {

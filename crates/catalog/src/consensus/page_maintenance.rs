@@ -279,7 +279,7 @@ impl Node {
             connection.send_message(&Request::GetState).await?;
             connection.receive_reply::<()>().await
         };
-        run_with_timeout(self.transport.request_timeout, request).await?;
+        run_with_timeout(self.transport.get_request_timeout(), request).await?;
         let (applied, _) = receive_state(connection, store.clone()).await?;
         // Raft stays stopped until the state is on the disk, so a store that refuses it must fail before that.
         let (saving_state, stored) = (state.clone(), applied.catalog.to_stored_state());

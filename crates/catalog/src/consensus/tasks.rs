@@ -42,6 +42,7 @@ impl Node {
             self.run_delay_reports(),
             self.run_slow_origin_checks(),
             self.run_reachability_checks(),
+            self.run_quorum_checks(),
             self.run_timeout_adjustment(),
             self.run_page_saving(),
             self.run_page_repair(),

@@ -24,6 +24,7 @@ use super::{
     messages::Request,
     metrics::METRICS,
     outdated_origins::OutdatedOrigins,
+    types::Vote,
 };
 
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -151,9 +152,10 @@ pub struct Transport {
     moved_endpoints: Mutex<HashMap<String, Endpoint>>,
     /// Notified when `moved_endpoints` changes.
     pub move_signal: Notify,
-    /// Limits a connection attempt or a request that needs no disk write.
-    pub request_timeout: Duration,
+    request_timeout: Mutex<Duration>,
     pub outdated_origins: OutdatedOrigins,
+    /// The leader with this vote has lost its quorum, and sends neither heartbeats nor entries.
+    pub suspended_vote: Mutex<Option<Vote>>,
     idle_connections: Mutex<HashMap<Endpoint, Vec<Connection>>>,
 }
 
@@ -168,10 +170,20 @@ impl Transport {
             configured,
             moved_endpoints: Mutex::default(),
             move_signal: Notify::new(),
-            request_timeout,
+            request_timeout: Mutex::new(request_timeout),
             outdated_origins: OutdatedOrigins::default(),
+            suspended_vote: Mutex::default(),
             idle_connections: Mutex::default(),
         }
+    }
+
+    /// Limits a connection attempt or a request that needs no disk write.
+    pub fn get_request_timeout(&self) -> Duration {
+        *self.request_timeout.lock()
+    }
+
+    pub fn set_request_timeout(&self, timeout: Duration) {
+        *self.request_timeout.lock() = timeout;
     }
 
     /// An address in the configuration file overrides the one in the membership.
@@ -227,7 +239,7 @@ impl Transport {
         let connection = self
             .credentials
             .connect(endpoint, Role::Origin, Protocol::Consensus);
-        run_with_timeout(self.request_timeout, async {
+        run_with_timeout(self.get_request_timeout(), async {
             Ok(Connection::new(connection.await?))
         })
         .await

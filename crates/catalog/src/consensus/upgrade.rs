@@ -32,7 +32,10 @@ impl Node {
     ) -> anyhow::Result<()> {
         let peers = (origins.into_iter()).filter(|origin| origin.name != self.endpoint.name);
         let probes = peers.map(async |peer| {
-            let (request, timeout) = (Request::GetLatestFormat, self.transport.request_timeout);
+            let (request, timeout) = (
+                Request::GetLatestFormat,
+                self.transport.get_request_timeout(),
+            );
             let reply = self.transport.call(peer, &request, timeout).await;
             let is_supported = reply.is_ok_and(|latest: FormatVersion| latest >= version);
             (!is_supported).then_some(peer.name.as_str())

@@ -72,12 +72,22 @@ impl DelaySampler {
         self.delay
     }
 
-    fn estimate_delay(&self) -> Option<Duration> {
+    /// Returns the longest recent round trip that was no single pause.
+    pub fn get_peak_round_trip(&self) -> Option<Duration> {
+        self.list_counted_samples().first().copied()
+    }
+
+    /// Longest first.
+    fn list_counted_samples(&self) -> Vec<Duration> {
         let mut samples = Vec::from(self.round_trips.clone());
         samples.sort_unstable();
-        let shortest = *samples.first()?;
-        let counted = samples.iter().rev().skip(IGNORED_SAMPLE_COUNT);
-        let sum: Duration = counted.map(|sample| *sample - shortest).sum();
+        Vec::from_iter(samples.into_iter().rev().skip(IGNORED_SAMPLE_COUNT))
+    }
+
+    fn estimate_delay(&self) -> Option<Duration> {
+        let shortest = *self.round_trips.iter().min()?;
+        let counted = self.list_counted_samples().into_iter();
+        let sum: Duration = counted.map(|sample| sample - shortest).sum();
         Some(sum / (WINDOW_LENGTH - IGNORED_SAMPLE_COUNT) as u32)
     }
 }

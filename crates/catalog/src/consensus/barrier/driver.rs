@@ -116,6 +116,8 @@ struct Round<Waiter> {
 
 pub struct Driver<Waiter> {
     config: ConsensusConfig,
+    /// How long a peer may leave a probe unanswered before its connection is replaced.
+    request_timeout: Duration,
     peers: Vec<Peer>,
     voter_ids: Vec<NodeId>,
     /// How many voters make a quorum with this origin.
@@ -140,6 +142,7 @@ pub struct Driver<Waiter> {
 impl<Waiter> Driver<Waiter> {
     pub fn new(config: ConsensusConfig, now: Instant) -> Self {
         Self {
+            request_timeout: config.get_request_timeout(),
             config,
             peers: Vec::new(),
             voter_ids: Vec::new(),
@@ -158,8 +161,8 @@ impl<Waiter> Driver<Waiter> {
         }
     }
 
-    pub fn set_timeout(&mut self, timeout: Duration) {
-        self.config.barrier_timeout = timeout;
+    pub fn set_timeouts(&mut self, barrier_timeout: Duration, request_timeout: Duration) {
+        (self.config.barrier_timeout, self.request_timeout) = (barrier_timeout, request_timeout);
     }
 
     pub fn record_suspension(&mut self, duration: Duration) {
@@ -290,6 +293,20 @@ impl<Waiter> Driver<Waiter> {
             .max()
     }
 
+    /// Returns the peak round trip to the nearest voters that make a quorum with this origin. A slow
+    /// minority does not raise it.
+    pub fn get_peak_round_trip(&self, now: Instant) -> Option<Duration> {
+        let voters = self.peers.iter().filter(|peer| peer.is_voter);
+        let required_count = voters.clone().count().div_ceil(2);
+        let mut peaks = Vec::from_iter(
+            voters
+                .filter(|peer| peer.get_silence(now) < Some(self.request_timeout))
+                .filter_map(|peer| peer.delays.get_peak_round_trip()),
+        );
+        peaks.sort_unstable();
+        peaks.into_iter().take(required_count).next_back()
+    }
+
     pub fn get_silence(&self, name: &str, now: Instant) -> Option<Duration> {
         let mut peers = self.peers.iter();
         peers.find(|peer| peer.name == name)?.get_silence(now)
@@ -382,7 +399,7 @@ impl<Waiter> Driver<Waiter> {
     }
 
     fn send_probe(&mut self, peer: usize, now: Instant) {
-        let (sequence, timeout) = (self.sequence, self.config.get_request_timeout());
+        let (sequence, timeout) = (self.sequence, self.request_timeout);
         let is_new = self.peers[peer].record_probe(sequence, now);
         if self.peers[peer].take_expired_connection(timeout, now) {
             self.actions.push(Action::Reconnect { peer });

@@ -154,8 +154,8 @@ impl Barrier {
         *self.next_round.lock() = None;
     }
 
-    pub fn set_timeout(&self, timeout: Duration) {
-        self.state.lock().driver.set_timeout(timeout);
+    pub fn set_timeouts(&self, barrier_timeout: Duration, request_timeout: Duration) {
+        (self.state.lock().driver).set_timeouts(barrier_timeout, request_timeout);
     }
 
     pub fn get_next_round(&self) -> Option<NextRound> {
@@ -183,6 +183,10 @@ impl Barrier {
 
     pub fn get_longest_round_trip(&self) -> Option<Duration> {
         self.state.lock().driver.get_longest_round_trip()
+    }
+
+    pub fn get_peak_round_trip(&self) -> Option<Duration> {
+        self.state.lock().driver.get_peak_round_trip(Instant::now())
     }
 
     /// Returns for how long the origin `name` has left a probe unanswered.

@@ -133,7 +133,8 @@ async fn maintain_connection(
             connection.send_message(&Request::ServeBarrier).await?;
             Ok(connection.receive_reply::<()>().await.is_ok())
         };
-        let has_responder = run_with_timeout(transport.request_timeout, request_responder).await?;
+        let has_responder =
+            run_with_timeout(transport.get_request_timeout(), request_responder).await?;
         if !has_responder {
             // Release 0.4.0 has closed it. That answers probes on any connection.
             connection = transport.connect(&endpoint).await?;

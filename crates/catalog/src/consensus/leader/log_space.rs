@@ -47,7 +47,7 @@ impl Catalog {
 impl Node {
     pub async fn reserve_log_space(&self, length: u64) -> anyhow::Result<bool> {
         let reservation = self.storage.log.reserve_space(length);
-        run_with_timeout(self.transport.request_timeout, reservation).await
+        run_with_timeout(self.transport.get_request_timeout(), reservation).await
     }
 
     /// Fails if too many voters say that they lack the space for a command of `length` bytes. The
@@ -93,7 +93,7 @@ impl Node {
             let task = tokio::spawn(async move {
                 let request = Request::ReserveLogSpace(length);
                 transport
-                    .call(&endpoint, &request, transport.request_timeout)
+                    .call(&endpoint, &request, transport.get_request_timeout())
                     .await
             });
             Some((voter, task.await.ok()?.ok()?))

@@ -1,6 +1,7 @@
 //! Requests that only the leader can execute, and their forwarding from other origins.
 
 mod log_space;
+mod quorum_loss;
 
 use std::time::Duration;
 
@@ -141,7 +142,7 @@ impl Node {
         let Ok(stream) = self.transport.acquire_connection(leader).await else {
             return LeaderReply::NotLeader;
         };
-        let reply_timeout = COMMIT_TIMEOUT + self.transport.request_timeout;
+        let reply_timeout = COMMIT_TIMEOUT + self.transport.get_request_timeout();
         self.transport
             .exchange_messages(leader, stream, &Request::ToLeader(request), reply_timeout)
             .await
@@ -250,7 +251,7 @@ impl Node {
         {
             let has_successor =
                 |metrics: &RaftMetrics| metrics.current_leader.is_some_and(|leader| leader != *id);
-            let waiter = raft.wait(Some(self.transport.request_timeout));
+            let waiter = raft.wait(Some(self.transport.get_request_timeout()));
             let _ = waiter.metrics(has_successor, "leadership transfer").await;
         }
     }

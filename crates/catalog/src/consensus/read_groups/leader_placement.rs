@@ -46,7 +46,7 @@ impl Node {
         let voters = (membership.voter_ids())
             .filter(|voter| *voter != metrics.id && self.is_responsive(metrics, *voter));
         // A voter's own probes of a silent group take up to two request timeouts.
-        let timeout = 3 * self.transport.request_timeout;
+        let timeout = 3 * self.transport.get_request_timeout();
         let probes = voters.map(async |voter| {
             let endpoint = &membership.get_node(&voter)?.endpoint;
             let reply = self

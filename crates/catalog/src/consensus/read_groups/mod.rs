@@ -89,7 +89,7 @@ impl Node {
                     .wait_for(|applied| applied.progress.log_id >= log_id)
                     .await;
             };
-            let _ = timeout(self.transport.request_timeout / 4, wait_for_entry).await;
+            let _ = timeout(self.config.get_request_timeout() / 4, wait_for_entry).await;
         }
         self.position.lock().acknowledge_entry(member, log_id);
     }
@@ -106,7 +106,7 @@ impl Node {
                 .acknowledge_entry(member.node_id, log_id);
             return true;
         }
-        let timeout = self.transport.request_timeout;
+        let timeout = self.transport.get_request_timeout();
         let deadline = Instant::now() + timeout;
         // The slower requests run to their end, which keeps their connections for the next change.
         let requests = members

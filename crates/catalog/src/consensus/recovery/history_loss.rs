@@ -68,7 +68,7 @@ impl Node {
     ) -> anyhow::Result<u64> {
         let peers = (endpoints.values())
             .filter(|peer| peer.name != self.endpoint.name && reports.contains_key(&peer.name));
-        let timeout = self.transport.request_timeout;
+        let timeout = self.transport.get_request_timeout();
         let readings = peers.map(|peer| self.transport.call(peer, &Request::GetTime, timeout));
         let mut times: Vec<u64> = try_join_all(readings).await?;
         times.push(read_unix_time()?);

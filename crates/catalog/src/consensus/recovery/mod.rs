@@ -313,7 +313,10 @@ impl Node {
         let version = self.storage.get_format_version();
         let peers = (plan.participants.iter()).filter(|name| **name != plan.coordinator);
         let probes = peers.map(async |name| {
-            let (request, timeout) = (Request::GetLatestFormat, self.transport.request_timeout);
+            let (request, timeout) = (
+                Request::GetLatestFormat,
+                self.transport.get_request_timeout(),
+            );
             let latest: FormatVersion = self
                 .transport
                 .call(&endpoints[name], &request, timeout)

@@ -86,7 +86,10 @@ impl Node {
         if endpoint.name == self.endpoint.name {
             return self.get_report();
         }
-        let (request, timeout) = (Request::GetDetailedReport, self.transport.request_timeout);
+        let (request, timeout) = (
+            Request::GetDetailedReport,
+            self.transport.get_request_timeout(),
+        );
         let (report, details): (Report, Option<_>) =
             self.transport.call(endpoint, &request, timeout).await?;
         let details = details.context("the report has no details")?;
@@ -100,7 +103,7 @@ impl Node {
         if endpoint.name == self.endpoint.name {
             return Ok(self.find_stored_identity());
         }
-        let (transport, timeout) = (&self.transport, self.transport.request_timeout);
+        let (transport, timeout) = (&self.transport, self.transport.get_request_timeout());
         let latest: FormatVersion = transport
             .call(endpoint, &Request::GetLatestFormat, timeout)
             .await?;

@@ -41,7 +41,7 @@ impl Node {
                 Some(leader) if format >= FormatVersion::SEVENTH => {
                     let (request, timeout) = (
                         Request::ReportSlowPeers(delays),
-                        self.transport.request_timeout,
+                        self.transport.get_request_timeout(),
                     );
                     let _ = self.transport.call::<()>(&leader, &request, timeout).await;
                 }
