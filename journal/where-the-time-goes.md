@@ -9,6 +9,14 @@ One machine cannot answer these, because its nodes share caches, memory bandwidt
 3. At which request rate does the fleet stop growing linearly?
 4. Do 32 origins and 1,000 edges start, idle and restart without a storm (H244)?
 
+For release 0.5.0, each with the leader killed, an origin slowed and a region of edges lost, beside 20 publishes a second into a bucket. One machine has too few cores for the clients of any of them.
+
+5. Do 8, 16 and 32 origins answer 300,000 requests and 50,000 handshakes a second?
+6. Do 128 origin cores tag 500,000 downloads of 10 Mbit/s within 20 Gbit/s?
+7. Do 1,000 cold edges keep the origins' share and p99? Does H300 still show?
+8. Is the answer to question 2 the same in three alternating rounds, and with clients on other machines than their edges?
+9. Do the misses of the runs at a tenth of release day's size remain?
+
 ## Set-up
 
 8 origins of 8 cores in two regions, 90 ms apart. 300 edges in 30 regions run two to a machine, with their clients on loopback. A third each are 20 ms from the first origins, 20 ms from the others, and 100 ms from those.

@@ -17,15 +17,18 @@ from pathlib import Path
 import nodes
 import outages
 import package_managers
+from bucket import start_store
 from daily import DailyTraffic, run_concurrently
 from faults import record_fault
 from inventory import Inventory
 from monitor import run_monitor
 from phases import print_phases, record_span
+from publish_stream import run_publish_stream
 from recording import record_history
 from report import print_report
 from scenarios import SCENARIOS, Workload
 from schedules import SCHEDULES
+from simulation import run_simulation
 from verification import PHASES, Verification
 
 
@@ -51,6 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--regions", type=int, default=30)
     parser.add_argument("--image-size", default="4GB")
     parser.add_argument("--packages", type=int, default=1000)
+    parser.add_argument("--package-size", help="of every package (default: mixed)")
     parser.add_argument(
         "--victims",
         type=int,
@@ -73,6 +77,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("prepare", help="create the credentials")
+    commands.add_parser(
+        "store", help="start `weed` on the `store` machine, whose bucket origins use"
+    )
     start = commands.add_parser("start", help="start the nodes that are not running")
     start.add_argument(
         "--origin-set",
@@ -114,6 +121,9 @@ def parse_arguments() -> argparse.Namespace:
         "--nginx", action="append", default=[], metavar="HOST", help="instead of edges"
     )
     sessions.add_argument(
+        "--remote", action="store_true", help="use the edges of another machine"
+    )
+    sessions.add_argument(
         "load_options", nargs="*", help="of `splitkey-load sessions`, after --"
     )
     commands.add_parser("phases", help="print where the time went").add_argument(
@@ -124,6 +134,19 @@ def parse_arguments() -> argparse.Namespace:
     )
     commands.add_parser("republish", help="publish new files every 10 s").add_argument(
         "seconds", type=int
+    )
+    stream = commands.add_parser(
+        "publish-stream", help="publish at a fixed rate, and read each publish back"
+    )
+    stream.add_argument("rate", type=float, help="publishes per second")
+    stream.add_argument("seconds", type=int)
+    simulate = commands.add_parser(
+        "simulate", help="download the image through the `simulator` machines"
+    )
+    simulate.add_argument("download_count", type=int)
+    simulate.add_argument("seconds", type=int)
+    simulate.add_argument(
+        "load_options", nargs=argparse.REMAINDER, help="of `splitkey-load tag-load`"
     )
     run = commands.add_parser("run", help="send a scenario's traffic")
     run.add_argument("scenario", choices=SCENARIOS)
@@ -154,12 +177,14 @@ def parse_arguments() -> argparse.Namespace:
     ).add_argument("seconds", type=int)
     kill = commands.add_parser("kill", help="send SIGKILL to nodes")
     pause = commands.add_parser("pause", help="stop nodes for a time")
+    slow = commands.add_parser("slow", help="let nodes run a tenth of the time")
     restart = commands.add_parser("restart", help="restart nodes in place")
-    for command in (kill, pause, restart):
+    for command in (kill, pause, slow, restart):
         command.add_argument(
             "target", help="a node, region or role, `leader` or `victims`"
         )
-    pause.add_argument("seconds", type=float)
+    for command in (pause, slow):
+        command.add_argument("seconds", type=float)
     kill.add_argument("--erase", action="store_true", help="also delete their data")
     report = commands.add_parser("report", help="print a scenario's results")
     report.add_argument("scenario", choices=SCENARIOS)
@@ -195,6 +220,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         arguments.scale,
         arguments.image_size,
         arguments.packages,
+        arguments.package_size,
         arguments.seed,
         arguments.victims,
     )
@@ -234,6 +260,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         case "prepare":
             nodes.create_credentials(inventory, credentials)
             package_managers.write_repositories(credentials / package_managers.PREFIX)
+        case "store" if "store" in roles:
+            start_store(arguments.host, data)
         case "start":
             for node in own_nodes:
                 settings = arguments.edge_set if node.region else arguments.origin_set
@@ -284,6 +312,7 @@ def run_command(arguments: argparse.Namespace) -> None:
                 arguments.phase_name,
                 inventory,
                 arguments.host,
+                inventory.get_client_edges(arguments.host, arguments.remote),
                 arguments.rate,
                 arguments.nginx,
                 arguments.load_options,
@@ -294,6 +323,25 @@ def run_command(arguments: argparse.Namespace) -> None:
             workload.publish_corpus(arguments.version, credentials, data, output)
         case "republish" if "publisher" in roles:
             workload.republish_updates(arguments.seconds, credentials, data)
+        case "publish-stream" if "publisher" in roles:
+            run_publish_stream(
+                arguments.rate,
+                arguments.seconds,
+                inventory.edges,
+                credentials,
+                data,
+                output,
+            )
+        case "simulate" if "simulator" in roles:
+            run_simulation(
+                inventory,
+                arguments.host,
+                arguments.download_count,
+                arguments.seconds,
+                credentials,
+                output,
+                workload.get_corpus_arguments() + arguments.load_options,
+            )
         case "run" if "client" in roles:
             workload.run_scenario(
                 arguments.scenario,
@@ -342,6 +390,10 @@ def run_command(arguments: argparse.Namespace) -> None:
             for node in selected_nodes:
                 record_fault("pause", node, output)
                 nodes.pause_node(node, data, arguments.seconds)
+        case "slow":
+            for node in selected_nodes:
+                record_fault("slow", node, output)
+                nodes.slow_node(node, data, arguments.seconds)
         case "restart":
             for node in selected_nodes:
                 record_fault("restart", node, output)

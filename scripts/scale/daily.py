@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from inventory import Inventory
+from inventory import Inventory, Node
 from scenarios import PUBLISH_INTERVAL_SECONDS, format_address, publish_version
 
 Item = TypeVar("Item")
@@ -84,13 +84,13 @@ class DailyTraffic:
         phase: str,
         inventory: Inventory,
         host: str,
+        edges: list[Node],
         request_rate: float | None,
         nginx_hosts: list[str],
         load_options: list[str],
     ) -> None:
-        """Without `request_rate`, requests every file once through each edge of `host`."""
+        """Without `request_rate`, requests every file once through each of `edges`."""
         clients = [client.host for client in inventory.get_machines("client")]
-        edges = [edge for edge in inventory.edges if edge.machine.host == host]
         targets = [format_address(edge, host) for edge in edges]
         if nginx_hosts:
             targets = [f"{nginx_host}:{NGINX_PORT}" for nginx_host in nginx_hosts]

@@ -1,4 +1,4 @@
-"""The record of the faults that `kill`, `pause` and `restart` caused."""
+"""The record of the faults that `kill`, `pause`, `slow` and `restart` caused."""
 
 import json
 import time

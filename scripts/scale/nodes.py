@@ -13,6 +13,7 @@ import time
 import urllib.request
 from pathlib import Path
 
+from bucket import SECRET_ACCESS_KEY, SECRET_FILE_NAME, format_store_settings
 from inventory import Inventory, Node
 
 
@@ -32,7 +33,7 @@ def create_credentials(inventory: Inventory, directory: Path) -> None:
             "--address=192.0.2.1",
             f"--link-address={edge.machine.host}:{edge.link_port}",
         ]
-        for edge in inventory.edges
+        for edge in inventory.edges + inventory.simulated_edges
     ]
     # Package managers connect to the first edge by its host name.
     names = f"DNS:localhost,DNS:{inventory.edges[0].machine.host}"
@@ -46,6 +47,7 @@ def create_credentials(inventory: Inventory, directory: Path) -> None:
     )
     for command in commands:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    (directory / SECRET_FILE_NAME).write_text(SECRET_ACCESS_KEY)
 
 
 def format_config(inventory: Inventory, node: Node, credentials: Path) -> str:
@@ -64,7 +66,9 @@ def format_config(inventory: Inventory, node: Node, credentials: Path) -> str:
         credentials.private_key = "{credentials}/{node.name}/{role}.key"
     """
     if role == "origin":
+        store_settings = "\n".join(format_store_settings(inventory, credentials))
         return f"""{common}
+        {store_settings}
         tls.certificates = [{{ certificate_chain = "{credentials}/site.pem", private_key = "{credentials}/site.key" }}]
         """
     # One client machine stands for thousands of clients.
@@ -136,6 +140,14 @@ def pause_node(node: Node, data_directory: Path, seconds: float) -> None:
         os.kill(pid, signal.SIGSTOP)
         time.sleep(seconds)
         os.kill(pid, signal.SIGCONT)
+
+
+def slow_node(node: Node, data_directory: Path, seconds: float) -> None:
+    """Stops the node for 90 ms of each 100."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        pause_node(node, data_directory, 0.09)
+        time.sleep(0.01)
 
 
 def wait_for_url(url: str, timeout_seconds: float, ca_certificate: Path) -> None:

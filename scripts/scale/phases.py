@@ -9,6 +9,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
+from publish_stream import print_publish_stream
 from samples import compute_increases, read_samples, sum_counters
 
 # Clocks of different machines may differ by this much.
@@ -151,6 +152,17 @@ def print_counters(files: list[Path], start_time: float, end_time: float) -> Non
     print("   " + ", ".join(f"{name} {value:.4g}" for name, value in totals if value))
 
 
+def print_efficiency(usages: list[Usage], byte_count: int) -> None:
+    """Only the figure of the program that served the phase has a meaning."""
+    for program in ("origin", "nginx"):
+        seconds = sum(
+            usage[f"user.{program}"] + usage[f"system.{program}"] for usage in usages
+        )
+        if seconds and byte_count:
+            efficiency = byte_count / 1e9 / seconds
+            print(f"   {program}: {seconds:.1f} CPU-s, {efficiency:.3f} GB per CPU-s")
+
+
 def print_phases(directory: Path, selected_phases: list[str]) -> None:
     spans_by_phase = defaultdict(list)
     for fields in read_json_lines(directory.rglob("spans.jsonl")):
@@ -184,6 +196,7 @@ def print_phases(directory: Path, selected_phases: list[str]) -> None:
                 if start_time <= publish["start_time"] / 1e6 <= end_time
             ]
             print_sessions(reports, own_publishes, start_time)
+        print_publish_stream(directory, start_time, end_time)
         duration = max(p90_time - start_time, 1)
         for role, machines in sorted(samples_by_role.items()):
             usages = {
@@ -196,6 +209,8 @@ def print_phases(directory: Path, selected_phases: list[str]) -> None:
                 for host, usage in usages.items():
                     seconds = usage["user.origin"] + usage["system.origin"]
                     print(f"   {host}: origins used {seconds:.2f} CPU-seconds")
+                byte_count = sum(report["verified_bytes"] for report in reports)
+                print_efficiency(list(usages.values()), byte_count)
         print("-- counters of all origins, then of all edge machines")
         for pattern in ("*.samples", "*.edge-machine"):
             print_counters(list(directory.rglob(pattern)), start_time, end_time)

@@ -8,6 +8,8 @@ from pathlib import Path
 from faults import read_faults
 from latency import get_percentile, read_small_package_times
 from monitor import MACHINE_INTERVAL_SECONDS, Sample
+from phases import format_quantiles
+from publish_stream import print_publish_stream
 from samples import (
     SENT_BYTES,
     compute_increases,
@@ -16,6 +18,7 @@ from samples import (
     sum_series,
 )
 from scenarios import SCENARIOS
+from simulation import print_simulation
 from stalls import print_interruptions, read_interruptions
 from timeline import Timeline
 
@@ -67,6 +70,9 @@ def print_report(
         verified_bytes, list(origins.values()), package_times, interruptions, faults
     )
     timeline.print_table(start_time, end_time - 2, interval_seconds)
+    print_request_rates(scenario, directory, start_time, end_time, interval_seconds)
+    print_simulation(directory)
+    is_valid &= print_publish_stream(directory, start_time, end_time)
     start_time += warmup_seconds
     byte_count = sum(
         count for second, count in verified_bytes.items() if second >= start_time
@@ -76,6 +82,31 @@ def print_report(
         print_machine_costs(directory, role, start_time, end_time)
     kill_time = next((fault.time for fault in faults if fault.is_edge_kill()), None)
     return check_histories(scenario, directory, kill_time) and is_valid
+
+
+def print_request_rates(
+    scenario: str,
+    directory: Path,
+    start_time: int,
+    end_time: int,
+    interval_seconds: int,
+) -> None:
+    print("== responses, handshakes and failures per second; times of all packages")
+    files = directory.rglob(f"{scenario}.*.report")
+    reports = [json.loads(file.read_text()) for file in files]
+    for start in range(start_time, end_time - 2, interval_seconds):
+        totals: Counter[str] = Counter()
+        histograms = []
+        for report in reports:
+            for second in map(str, range(start, start + interval_seconds)):
+                totals.update(report["timeline"].get(second, {}))
+                if histogram := report["package_time_timeline"].get(second):
+                    histograms.append(histogram)
+        rates = (
+            f"{totals[name] / interval_seconds:8.0f}"
+            for name in ("complete_responses", "handshakes", "failed_requests")
+        )
+        print(f"{start - start_time:6}", *rates, format_quantiles(histograms))
 
 
 def print_counters(totals: Sample) -> None:

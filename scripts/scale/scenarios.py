@@ -47,8 +47,9 @@ SCENARIOS = {
         "images": f"{IMAGES} --slow-spread 0 --clients {{2200}} --ramp 20s --duration 400s --retries 0",
         "packages": f"{PACKAGES} --duration 400s --drain 0s --retries 0",
     },
+    # Give every command `--package-size 4KiB`.
     "requests": {
-        "indexes": "--mix index --conditional 0.5 --rate {52000} --new-connections 0.2 --warmup 10s --duration 20s"
+        "files": "--mix package=2,index=1 --conditional 0.5 --rate {300000} --new-connections 0.167 --threads 2 --duration 60s --drain 10s"
     },
 }
 
@@ -60,11 +61,15 @@ class Workload:
     scale: float
     image_size: str
     package_count: int
+    package_size: str | None
     seed: int
     victim_count: int
 
     def get_corpus_arguments(self) -> list[str]:
-        return f"--packages {self.package_count} --indexes 100 --index-size 4KiB --image-size {self.image_size}".split()
+        options = f"--packages {self.package_count} --indexes 100 --index-size 4KiB --image-size {self.image_size}"
+        if self.package_size:
+            options += f" --package-size {self.package_size}"
+        return options.split()
 
     def publish_corpus(
         self,
@@ -178,12 +183,16 @@ class Workload:
                     name.split(".")[1],
                     output_directory / f"{name}.requests",
                 )
-            write_interruptions(
-                data_directory / f"{name}.history", output_directory / f"{name}.stalls"
-            )
-            write_small_package_times(
-                data_directory / f"{name}.history", output_directory / f"{name}.times"
-            )
+            # Its millions of rows would take minutes, and the reports have their histograms.
+            if scenario != "requests":
+                write_interruptions(
+                    data_directory / f"{name}.history",
+                    output_directory / f"{name}.stalls",
+                )
+                write_small_package_times(
+                    data_directory / f"{name}.history",
+                    output_directory / f"{name}.times",
+                )
             command = [
                 "splitkey-checker",
                 "summarize",
