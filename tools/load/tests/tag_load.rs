@@ -1,40 +1,55 @@
 //! Runs `splitkey-load tag-load` against a real origin.
 
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use anyhow::{Context, Result};
-use splitkey_harness::dev_cluster::{ClusterOptions, DevCluster, ProcessGroup, find_binary};
+use splitkey_harness::dev_cluster::{
+    ClusterOptions, DevCluster, ProcessGroup, find_binary, wait_until,
+};
 use splitkey_load::generator::LoadOptions;
 
-const CORPUS_ARGUMENTS: &str = "--packages 0 --indexes 0 --images 2 --image-size 16MiB";
-const LOAD_ARGUMENTS: &str =
-    "--clients 8 --links 2 --client-rate 2MB --sample-interval 1 --ramp 0s --warmup 0s";
+const CORPUS_ARGUMENTS: &str = "--packages 0 --indexes 0 --images 2 --image-size 64MiB";
+const LOAD_ARGUMENTS: &str = "--links 2 --sample-interval 1 --ramp 0s --warmup 0s";
 
-/// Publishes version 1 of the corpus and runs the tool with the additional `arguments`.
-fn run_tag_load(arguments: &str) -> Result<Output> {
+/// Publishes version 1 of the corpus.
+fn start_cluster(origin_count: usize) -> Result<DevCluster> {
     let group = ProcessGroup::create(&std::env::temp_dir())?;
     let tree = group.directory.join("tree");
     CORPUS_ARGUMENTS
         .parse::<LoadOptions>()?
         .corpus
         .write_files(&tree, 1)?;
-    let cluster = DevCluster::start(
+    DevCluster::start(
         &find_binary("splitkey")?,
-        &ClusterOptions::new(1, 1),
+        &ClusterOptions::new(origin_count, 1).with_origin_setting("tagging.min_takeover_size=1MiB"),
         &tree,
         group,
-    )?;
-    let origin = &cluster.origins[0];
-    Ok(Command::new(env!("CARGO_BIN_EXE_splitkey-load"))
+    )
+}
+
+fn create_command(cluster: &DevCluster, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_splitkey-load"));
+    command
         .arg("tag-load")
         .args(format!("{CORPUS_ARGUMENTS} {LOAD_ARGUMENTS} {arguments}").split(' '))
         .arg("--cacert")
         .arg(&cluster.ca_certificate)
         .arg("--edge-config")
-        .arg(&cluster.edges[0].config)
-        .arg(format!("--origin-metrics={}", origin.metrics_address))
-        .arg(format!("--origin-pid={}", origin.get_process().pid))
-        .output()?)
+        .arg(&cluster.edges[0].config);
+    command
+}
+
+/// Runs the tool against one origin with the additional `arguments`.
+fn run_tag_load(arguments: &str) -> Result<Output> {
+    let cluster = start_cluster(1)?;
+    let origin = &cluster.origins[0];
+    Ok(create_command(
+        &cluster,
+        &format!("--clients 8 --client-rate 2MB {arguments}"),
+    )
+    .arg(format!("--origin-metrics={}", origin.metrics_address))
+    .arg(format!("--origin-pid={}", origin.get_process().pid))
+    .output()?)
 }
 
 #[test]
@@ -64,4 +79,28 @@ fn fails_on_tags_of_other_content() -> Result<()> {
         "{output:?}"
     );
     Ok(())
+}
+
+#[test]
+fn moves_the_downloads_of_a_dead_origin() -> Result<()> {
+    let cluster = start_cluster(3)?;
+    let mut child = create_command(&cluster, "--clients 64 --client-rate 20kB --duration 300s")
+        .stdout(Stdio::null())
+        .spawn()?;
+    let get_metric = |index: usize, name: &str| {
+        (cluster.origins[index].read_metrics()).map_or(0.0, |metrics| metrics.sum(name))
+    };
+    let result = (|| {
+        // The two links lead to origin-0 and origin-1, with 32 clients each.
+        wait_until("origin-0 has descriptors of origin-1", || {
+            get_metric(0, "splitkey_origin_descriptors") > 32.0
+        })?;
+        cluster.origins[1].kill()?;
+        wait_until("origin-0 takes over a download", || {
+            get_metric(0, "splitkey_origin_takeovers_total") > 0.0
+        })
+    })();
+    child.kill()?;
+    child.wait()?;
+    result
 }

@@ -86,7 +86,9 @@ impl Client {
             drained_at: Instant::now(),
             stalled_since: None,
         };
-        let client_address = (Ipv4Addr::LOCALHOST, index as u16).into();
+        // Origins share their budgets among client prefixes.
+        let [high, low] = (index as u16).to_be_bytes();
+        let client_address = (Ipv4Addr::new(127, high, low, 1), index as u16).into();
         EdgeFrame::Open { client_address }.encode(id, output);
         client.continue_handshake(output)?;
         Ok(client)
@@ -109,7 +111,7 @@ impl Client {
 
     /// Keeps about a second of tags, and asks for the rest under `new_id`. Returns the ID in use.
     pub fn attach_again(&mut self, new_id: u64, output: &mut Vec<u8>) -> u64 {
-        let Some((id, first_sequence, first_offset)) = self.descriptor else {
+        let Some((_, _, first_offset)) = self.descriptor else {
             return self.id;
         };
         if self.next_offset == self.file.size {
@@ -124,17 +126,31 @@ impl Client {
             .next_multiple_of(CHUNK_LENGTH as u64)
             .clamp(first_offset, self.next_offset);
         self.next_sequence -= count_records(self.next_offset..end_offset);
+        self.received = self.drained + self.next_offset - drained_offset;
+        EdgeFrame::Detach.encode(self.id, output);
+        self.attach_download(new_id, output);
+        new_id
+    }
+
+    /// Asks for the tags that the download lacks, under `new_id`. It fails without a descriptor.
+    pub fn attach_download(&mut self, new_id: u64, output: &mut Vec<u8>) {
+        self.id = new_id;
+        if self.next_offset == self.file.size {
+            return;
+        }
+        let Some((id, first_sequence, _)) = self.descriptor else {
+            self.has_failed = true;
+            return;
+        };
         let attach = Attach {
             id,
             record_index: self.next_sequence - first_sequence,
-            queued_length: self.next_offset - drained_offset,
-            bytes_per_second,
+            queued_length: self.received - self.drained,
+            bytes_per_second: self.bytes_per_second.unwrap_or(0.0) as u64,
             is_optional: false,
         };
         (self.received, self.drained, self.credited) = (attach.queued_length, 0, 0);
-        EdgeFrame::Detach.encode(std::mem::replace(&mut self.id, new_id), output);
         EdgeFrame::Attach(attach).encode(new_id, output);
-        new_id
     }
 
     pub fn handle_frame(

@@ -6,13 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use rustc_hash::FxHashMap;
 use splitkey_link::{
     ClientStream,
     frame::{EdgeFrame, LINK_ID, OriginFrame, RELEASE_PING_FLAGS},
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+};
 
 use super::{Run, client::Client};
 
@@ -21,12 +24,45 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const CREDIT_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns only with an error, such as a wrong tag.
-pub async fn run_link(run: Arc<Run>, link_index: u64, mut stream: ClientStream) -> Result<()> {
+/// A client's connection time, its index, and whether it begins at a random offset.
+type Arrival = (Instant, u64, bool);
+
+/// What a closed link passes to another link of its edge.
+pub enum Download {
+    Running(Box<Client>),
+    Waiting(Arrival),
+}
+
+/// Fails if all of `senders` are closed.
+fn distribute_downloads(
+    downloads: impl Iterator<Item = Download>,
+    senders: &[mpsc::UnboundedSender<Download>],
+) -> Result<()> {
+    let mut rotation = senders.iter().cycle();
+    'downloads: for mut download in downloads {
+        for sender in rotation.by_ref().take(senders.len()) {
+            match sender.send(download) {
+                Ok(()) => continue 'downloads,
+                Err(error) => download = error.0,
+            }
+        }
+        bail!("all links of an edge are closed");
+    }
+    Ok(())
+}
+
+/// Returns when the origin closes `stream`, after passing its downloads to `edge_senders`, which
+/// reach the `receiver` of each link of the same edge. Fails on a wrong tag.
+pub async fn run_link(
+    run: Arc<Run>,
+    link_index: u64,
+    mut stream: ClientStream,
+    mut receiver: mpsc::UnboundedReceiver<Download>,
+    edge_senders: Vec<mpsc::UnboundedSender<Download>>,
+) -> Result<()> {
     let arguments = &run.arguments;
     let start = Instant::now();
-    // Connection time, client index, and whether to begin at a random offset.
-    let mut waiting: BTreeSet<_> = (link_index..arguments.clients)
+    let mut waiting: BTreeSet<Arrival> = (link_index..arguments.clients)
         .step_by(arguments.links as usize)
         .map(|index| {
             (
@@ -51,10 +87,17 @@ pub async fn run_link(run: Arc<Run>, link_index: u64, mut stream: ClientStream) 
         let mut changed_ids = Vec::new();
         tokio::select! {
             length = stream.read_buf(&mut input) => {
-                let length = length?;
-                ensure!(length > 0, "the origin closed link {link_index}");
+                let Ok(length @ 1..) = length else { break };
                 run.counters.link_bytes.fetch_add(length as u64, Relaxed);
             }
+            Some(download) = receiver.recv() => match download {
+                Download::Running(mut client) => {
+                    last_id += 1;
+                    client.attach_download(last_id, &mut output);
+                    clients.insert(last_id, *client);
+                }
+                Download::Waiting(arrival) => _ = waiting.insert(arrival),
+            },
             _ = ticks.tick() => changed_ids.extend(clients.keys()),
         }
         let mut unparsed = &input[..];
@@ -104,8 +147,18 @@ pub async fn run_link(run: Arc<Run>, link_index: u64, mut stream: ClientStream) 
                 Client::connect(&run, last_id, index, has_random_offset, &mut output)?,
             );
         }
-        stream.write_all(&output).await?;
-        stream.flush().await?;
+        if stream.write_all(&output).await.is_err() || stream.flush().await.is_err() {
+            break;
+        }
         output.clear();
     }
+    receiver.close();
+    let moved_count = clients.len() as u64;
+    run.counters.moved_downloads.fetch_add(moved_count, Relaxed);
+    let mut downloads = Vec::from_iter(waiting.into_iter().map(Download::Waiting));
+    downloads.extend((clients.into_values()).map(|client| Download::Running(client.into())));
+    while let Some(download) = receiver.recv().await {
+        downloads.push(download);
+    }
+    distribute_downloads(downloads.into_iter(), &edge_senders)
 }

@@ -1,6 +1,6 @@
 //! A load-generating edge. Its simulated clients make real handshakes and requests and drain their
 //! responses at a set rate. It verifies a sample of the tags and moves no content, so it measures
-//! tag capacity, not delivered bytes.
+//! tag capacity, not delivered bytes. When an origin closes a link, its downloads move to the others.
 
 mod client;
 mod link;
@@ -15,8 +15,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use futures::future::try_join_all;
 use openssl::ssl::SslContext;
 use splitkey_harness::{
     corpus::Corpus,
@@ -24,7 +25,7 @@ use splitkey_harness::{
     tls::Mode,
 };
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role};
-use tokio::task::JoinSet;
+use tokio::{sync::mpsc, task::JoinSet};
 
 /// Measures how fast origins tag the images of a corpus that `splitkey-load` generated.
 #[derive(clap::Args)]
@@ -100,6 +101,8 @@ struct Counters {
     verified_tags: AtomicU64,
     /// Connections that the origin refused, closed or answered with 503.
     failures: AtomicU64,
+    /// Downloads whose link was closed.
+    moved_downloads: AtomicU64,
     longest_stall_milliseconds: AtomicU64,
     /// Samples of downloads whose tags last for each of [`RESERVE_SECONDS`].
     reserve_samples: [AtomicU64; RESERVE_SECONDS.len()],
@@ -182,6 +185,7 @@ async fn measure_interval(run: &Run, idle: &Usage) -> Result<()> {
             &counters.link_bytes,
             &counters.verified_tags,
             &counters.failures,
+            &counters.moved_downloads,
             &counters.longest_stall_milliseconds,
         ]
         .map(|counter| counter.swap(0, Relaxed) as f64)
@@ -199,14 +203,17 @@ async fn measure_interval(run: &Run, idle: &Usage) -> Result<()> {
         link_bytes,
         verified_tags,
         failures,
+        moved_downloads,
         longest_stall,
     ] = take_counters();
 
     let seconds = (end.time - start.time).as_secs_f64();
     println!("tags verified: {verified_tags}");
     println!("refused or closed connections: {failures}");
+    println!("downloads of closed links: {moved_downloads}");
     println!("longest stall ms: {longest_stall}");
     let samples = take_samples();
+    println!("mean downloads: {:.0}", samples[0] / seconds);
     for (seconds, count) in RESERVE_SECONDS.iter().zip(samples).skip(1) {
         println!(
             "% with {seconds} s of tags: {:.1}",
@@ -256,7 +263,7 @@ pub async fn run_tag_load(arguments: Arguments) -> Result<()> {
         .map(|mode| Ok(mode.create_context_builder(&arguments.cacert)?.build()))
         .collect::<Result<_>>()?;
     let mut routes = Vec::new();
-    for path in &arguments.edge_config {
+    for (edge_index, path) in arguments.edge_config.iter().enumerate() {
         let (credentials, origins) =
             load_edge(path).with_context(|| format!("cannot load {}", path.display()))?;
         let origins = if arguments.origin.is_empty() {
@@ -267,7 +274,7 @@ pub async fn run_tag_load(arguments: Arguments) -> Result<()> {
         routes.extend(
             origins
                 .iter()
-                .map(|origin| (credentials.clone(), origin.clone())),
+                .map(|origin| (edge_index, credentials.clone(), origin.clone())),
         );
     }
     let run = Arc::new(Run {
@@ -276,15 +283,37 @@ pub async fn run_tag_load(arguments: Arguments) -> Result<()> {
         counters: Counters::default(),
     });
     let mut links = JoinSet::new();
-    for (link_index, (credentials, origin)) in (0..run.arguments.links).zip(routes.iter().cycle()) {
-        let stream = credentials
-            .connect(origin, Role::Origin, Protocol::Relay)
-            .await;
-        let stream = stream.with_context(|| format!("cannot connect to {origin}"))?;
-        links.spawn(link::run_link(Arc::clone(&run), link_index, stream));
+    let mut senders = vec![Vec::new(); run.arguments.edge_config.len()];
+    let routes = (0..run.arguments.links).zip(routes.iter().cycle());
+    let routes = Vec::from_iter(routes.map(|(link_index, route)| {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        senders[route.0].push(sender);
+        (link_index, route, receiver)
+    }));
+    let streams = try_join_all(routes.iter().map(async |(_, (_, credentials, origin), _)| {
+        let stream = credentials.connect(origin, Role::Origin, Protocol::Relay);
+        (stream.await).with_context(|| format!("cannot connect to {origin}"))
+    }))
+    .await?;
+    for ((link_index, (edge_index, ..), receiver), stream) in routes.into_iter().zip(streams) {
+        let edge_senders = senders[*edge_index].clone();
+        let run = Arc::clone(&run);
+        links.spawn(link::run_link(
+            run,
+            link_index,
+            stream,
+            receiver,
+            edge_senders,
+        ));
     }
+    let join_links = async {
+        while let Some(result) = links.join_next().await {
+            result??;
+        }
+        bail!("the origins closed all links")
+    };
     tokio::select! {
         result = measure_run(&run) => result,
-        Some(result) = links.join_next() => result?,
+        result = join_links => result,
     }
 }
