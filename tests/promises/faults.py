@@ -15,12 +15,10 @@ from pathlib import Path
 from promises.history import History
 from promises.site import COMMAND_DEADLINE_SECONDS, Node, Site
 from promises.workload import Workload
-from promises.writers import SECRET_MARKER
 from regressions.support.case import log_line
 from regressions.support.clocks import AdjustableClock
 from regressions.support.cluster import BINARY, KIB, MIB, create_content, find_free_port
 from regressions.support.http_client import PipelinedDownload, fetch_when_available
-from regressions.support.waiting import wait_until
 
 UPLINK_MEGABITS_PER_SECOND = 200
 # Thinning and collection happen within a run. A rollback reaches back five generations.
@@ -210,10 +208,7 @@ def check_under_faults(site: Site, history: History, seed: int, has_bucket: bool
         stop_hostile_edge(site, history, hostile_edge)
         check_takeover(site, history)
         check_overload(site, history)
-    assert history.counts["write takedown"] > 0, "the workload took nothing down"
-    wait_until(lambda: not site.find_copies(SECRET_MARKER), 60, 3)
-    copies = site.find_copies(SECRET_MARKER)
-    history.check_condition(not copies, "takedown", f"content that is taken down remains in {copies}")
+    workload.check_takedowns()
     check_offload(site, history)
     site.erase_caches()
     workload.check_generations()

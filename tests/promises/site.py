@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
+from promises.history import History
 from regressions.support.bucket import BucketCluster, S3Server
 from regressions.support.case import log_line
 from regressions.support.cluster import BINARY
@@ -24,13 +25,14 @@ class Site(BucketCluster):
     def __init__(
         self,
         server: S3Server,
+        history: History,
         output_directory: Path,
         has_bucket: bool = False,
         has_regions: bool = False,
         origin_settings: Sequence[str] = (),
         binary: Path = BINARY,
     ) -> None:
-        self.output_directory, self.has_regions = output_directory, has_regions
+        self.history, self.output_directory, self.has_regions = history, output_directory, has_regions
         settings = ("workers=2", *origin_settings, *["store.deletion_delay=0s"] * has_bucket)
         options = {"edge_settings": ["relay.workers=2"], "region_count": 2, "binary": binary}
         super().__init__(server, 4 if has_regions else 3, 4, settings, is_configured=has_bucket, **options)
@@ -49,6 +51,10 @@ class Site(BucketCluster):
     def __exit__(self, *arguments: object) -> None:
         for node in self.origins + self.edges:
             shutil.copy(node["log"], self.output_directory / f"{node['name']}.log")
+            panics = [
+                line for line in Path(node["log"]).read_text(errors="replace").splitlines() if "panicked at" in line
+            ]
+            self.history.check_condition(not panics, "recovery", f"{node['name']}: {panics}")
         super().__exit__(*arguments)
 
     def start_node(self, node: Node, environment: dict[str, str] | None = None) -> None:
@@ -103,10 +109,6 @@ class Site(BucketCluster):
         ]
         wait_until(lambda: not list_problems(), 60, 1)
         return list_problems()
-
-    def list_panics(self) -> list[str]:
-        logs = (Path(node["log"]).read_text(errors="replace") for node in self.origins + self.edges)
-        return [line for log in logs for line in log.splitlines() if "panicked at" in line]
 
     def find_copies(self, marker: bytes) -> list[str]:
         """Returns the files of nodes and the objects of the bucket that contain `marker`."""

@@ -11,7 +11,6 @@ from typing import Any
 from promises.history import History
 from promises.site import Site
 from promises.workload import Workload
-from regressions.support.bucket import S3Server
 from regressions.support.case import log_line
 from regressions.support.cluster import BINARY, KIB, MIB, create_content, write_files
 from regressions.support.http_client import SlowDownload, create_passthrough_context, fetch_when_available
@@ -120,30 +119,27 @@ def check_restore(site: Site, history: History, backup: Path, generations: list[
     site.publish_files({"after-restore": backup.name.encode()})
 
 
-def check_direct_upgrade(server: S3Server, history: History, output_directory: Path, binaries: list[Path]) -> None:
-    """`binaries` are releases 0.1.0 and later."""
-    for minor_version, binary in enumerate(binaries, 1):
-        with Site(server, output_directory, binary=binary) as site:
-            step, backup = f"data of 0.{minor_version}.0", site.directory / f"backup-0.{minor_version}.0"
-            write_static_archive(site, minor_version)
-            generations = list_static_generations(site)
-            expected = describe_static_archive(site, generations)
-            has_backup = site.run_command("backup", "--help").returncode == 0
-            if has_backup:
-                site.run_checked("backup", backup)
-            for node in site.origins + site.edges:
-                site.kill_node(node)
-            site.install_binary(BINARY)
-            site.start_nodes(site.origins + site.edges)
-            wait_for_newest_format(site)
-            compare_values(history, step, expected, describe_static_archive(site, generations))
-            check_static_protections(site, history, step, minor_version)
-            site.restart_origins()
-            compare_values(history, f"{step}, restarted", expected, describe_static_archive(site, generations))
-            if has_backup:
-                check_restore(site, history, backup, generations, expected)
-                check_static_protections(site, history, backup.name, minor_version)
-            history.check_condition(not site.list_panics(), "recovery", str(site.list_panics()))
+def check_direct_upgrade(site: Site, history: History, minor_version: int) -> None:
+    """`site` runs release 0.`minor_version`.0."""
+    step, backup = f"data of 0.{minor_version}.0", site.directory / f"backup-0.{minor_version}.0"
+    write_static_archive(site, minor_version)
+    generations = list_static_generations(site)
+    expected = describe_static_archive(site, generations)
+    has_backup = site.run_command("backup", "--help").returncode == 0
+    if has_backup:
+        site.run_checked("backup", backup)
+    for node in site.origins + site.edges:
+        site.kill_node(node)
+    site.install_binary(BINARY)
+    site.start_nodes(site.origins + site.edges)
+    wait_for_newest_format(site)
+    compare_values(history, step, expected, describe_static_archive(site, generations))
+    check_static_protections(site, history, step, minor_version)
+    site.restart_origins()
+    compare_values(history, f"{step}, restarted", expected, describe_static_archive(site, generations))
+    if has_backup:
+        check_restore(site, history, backup, generations, expected)
+        check_static_protections(site, history, backup.name, minor_version)
 
 
 def wait_for_newest_format(site: Site) -> None:
@@ -154,7 +150,7 @@ def wait_for_newest_format(site: Site) -> None:
 def start_downloads(site: Site, image: bytes) -> list[SlowDownload]:
     """The one in `passthrough` mode keeps its origin's process running after a restart."""
     passthrough_site = types.SimpleNamespace(tls_context=create_passthrough_context(site))
-    downloads = [SlowDownload(site, edge, "/image", image) for edge in site.edges]
+    downloads = [SlowDownload(site, edge, "/image", image) for edge in site.edges[:2]]
     return [*downloads, SlowDownload(passthrough_site, site.edges[0], "/image", image)]
 
 
@@ -165,7 +161,7 @@ def finish_downloads(history: History, step: str, downloads: list[SlowDownload])
 
 
 def check_rolling_upgrade(site: Site, history: History, seed: int, previous_binary: Path, edges_first: bool) -> None:
-    """`site` runs `previous_binary`, which is release 0.4.0."""
+    """`site` runs `previous_binary`, which is release 0.4.0. Unless `edges_first`, one edge keeps it until the end."""
     image, backup = create_content("image", 140 * MIB), site.directory / "backup-0.4.0"
     write_static_archive(site, 4)
     generations = list_static_generations(site)
@@ -179,14 +175,12 @@ def check_rolling_upgrade(site: Site, history: History, seed: int, previous_bina
         site.install_binary(BINARY)
         for publisher in workload.publishers:
             publisher.programs = [previous_binary, BINARY]
-        for node in site.edges + site.origins if edges_first else site.origins + site.edges:
+        for node in site.edges + site.origins if edges_first else site.origins + site.edges[1:]:
             site.restart_in_place(node)
             time.sleep(4)
         wait_for_newest_format(site)
         time.sleep(4)
         finish_downloads(history, "upgrade", downloads)
-        problems = site.wait_for_healthy_status()
-        history.check_condition(not problems, "upgrade", f"status reports {problems}")
         check_values("upgrade")
         check_static_protections(site, history, "upgrade", 4)
         prefixes = {archive["prefix"] for archive in site.read_json("archives")["archives"]}
@@ -204,6 +198,11 @@ def check_rolling_upgrade(site: Site, history: History, seed: int, previous_bina
             check_values(f"move to {store}")
             finish_downloads(history, f"upgrade and move to {store}", longest_downloads)
             longest_downloads = []
+        if not edges_first:
+            site.restart_in_place(site.edges[0])
+        problems = site.wait_for_healthy_status()
+        history.check_condition(not problems, "upgrade", f"status reports {problems}")
+    workload.check_takedowns()
     workload.check_generations()
     site.erase_caches()
     check_values("restart without caches")

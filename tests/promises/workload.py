@@ -8,7 +8,7 @@ from typing import Protocol, Self
 from promises.clients import Client, RestrictedClient
 from promises.history import History
 from promises.site import Site
-from promises.writers import FILE_NAMES, INDEX_NAME, Administrator, Exporter, Publisher, read_tree
+from promises.writers import FILE_NAMES, INDEX_NAME, SECRET_MARKER, Administrator, Exporter, Publisher, read_tree
 from regressions.support.cluster import BINARY, KIB, find_free_port, is_port_free
 from regressions.support.waiting import wait_until
 
@@ -78,6 +78,12 @@ class Workload:
         self.start_actor(administrator)
         self.start_actor(RestrictedClient(self.site, self.history, self.seed, administrator))
         self.start_actor(Exporter(self.site, self.history, self.publishers[2].register))
+
+    def check_takedowns(self) -> None:
+        assert self.history.counts["write takedown"] > 0, "the workload took nothing down"
+        wait_until(lambda: not self.site.find_copies(SECRET_MARKER), 60, 3)
+        copies = self.site.find_copies(SECRET_MARKER)
+        self.history.check_condition(not copies, "takedown", f"content that is taken down remains in {copies}")
 
     def check_generations(self) -> None:
         """Compares exports with what was confirmed. An archive without inner ones must retain its newest generations."""

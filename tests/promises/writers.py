@@ -59,7 +59,6 @@ class Publisher(Writer):
         self.programs: Sequence[Path | None] = [None]
         self.actions: list[Callable[[], None]] = [self.publish_tree] * 3 + [self.roll_back]
         self.rollback_targets: list[tuple[str, Tree]] = []
-        self.file_count, self.takedown_count = 0, 0
 
     def enable_change_lists(self) -> None:
         self.actions += [self.publish_lists] * 3 + [self.publish_itemized] * 2
@@ -134,7 +133,6 @@ class Publisher(Writer):
         self.write_source(tree)
         arguments = [f"{self.prefix}/{SECRET_NAME}", "--generation", self.rollback_targets[-1][0]]
         self.history.record_write(self.register, tree, "takedown", lambda: self.repeat_command("takedown", *arguments))
-        self.takedown_count += 1
 
     def run_step(self) -> None:
         self.random.choice(self.actions)()
