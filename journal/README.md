@@ -145,6 +145,7 @@ seen once) and T (faults of the tests).
 - [Independent check of release 0.2.0](independent-check-0.2.0.md)
 - [Independent checks of release 0.3.0](independent-check.md)
 - [Independent check of the fixes after release 0.3.0](independent-check-after-0.3.0.md)
+- [Independent check of release 0.5.0](independent-check-0.5.0.md)
 - [The fixes of release 0.4.0, and what they cost](release-0.4.0-fixes.md)
 
 ## Benchmarks
