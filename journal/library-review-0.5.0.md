@@ -72,7 +72,7 @@ exceed 52 bits, if half of a product is dropped, or if the final value can reach
 | B404's reservation | Safe by reading: its ID is never committed, and `Abort` still decides the exit code. If it conflicts or times out, it stays until it expires, like a killed publisher's. It delays a failure by up to 3 s |
 | Takedown polls | Safe by reading: 0.4.0 has the route, a missing one still leads to the whole list, and no reply is too large to succeed later |
 | H262's setup | As strict. The assertions are unchanged, the origin under test still scrubs each second, and the case still requires that it replaces its catalog |
-| The `no-prepare` mutation | As strict for publishes in several requests. But it no longer runs the suite's own mix, and no mutation reaches a small publish |
+| The `no-prepare` mutation | As strict for publishes in several requests: found in four of four runs, and not in one run without the declining. So a short run of the suite's own mix can miss that defect. No mutation reaches a small publish. One that skips the acknowledgements in `open_change` was found in only three of four runs, and was not added |
 
 ## Suspicions of earlier reviews
 
@@ -86,3 +86,18 @@ exceed 52 bits, if half of a product is dropped, or if the final value can reach
 | [Fleets](fleet-review.md) | Late tags let 0.1 s of slow tasks lower the capacity | True by reading, for 20 s. It moves the same estimate earlier than 5 busy seconds would. Not run |
 | | Later news of a drain; two silent forwarders; a fill queue's shares | Delays only, and not run |
 | [Keys](keys-review.md) | Limb bounds, and `tls.vectorized_ecdsa` | See above |
+
+## Second test of the last fixes
+
+Development builds on a busy machine, one run each. None found a bug.
+
+| Change | Test | Result |
+|---|---|---|
+| H301 | One and three origins at 88% of their connections. Readers of 20 kB to 30 MB that pause for up to 36 s, a head in two parts, curl, and 750 requests timed near the 1 s timeout | No cut. 80 of those requests, and some that were pipelined behind an unread response, met an orderly close |
+| H390, B391, H392 | A rolling upgrade from 0.4.0 under load, with both releases' `status` at each step; ranges while random parts of the edges' page cache are dropped; each origin paused | 7,130 responses, all right. A pause closed only reused connections. No disk hung and no packet was lost |
+| H402 | Five origins. The leader reaches one follower, or none of its replies arrive, with a write in flight; or it pauses | A publish at the others took 0.5 to 1.1 s (before: 0.5 to 0.7), and 1.7 to 3.3 s with the timeout at 2 s. Every answer was fresh |
+| B401 | One of three origins is dead, and the leader's or the follower's clock is 2 hours slow or a day fast; 60 publishes | No date was missing or reused, and none followed the fast clock |
+| Earlier snapshots | 1,219 publishes through 13 crashes and restarts of one or all origins | All 36,570 paths export right from each. The snapshot reached 6 MB, so the new threshold barely applied |
+| H460 | Read only | A free read follows a paid one within 6 s |
+
+B5's changed case is as strict: its client now keeps every connection, so all count against the share.
