@@ -180,6 +180,7 @@ The three changes were measured together; in the last row no origin ended with a
 |---|---|
 | Double the timeout after each election whose loser is alive | A single pause or partition would slow the next failover |
 | Follow the peak to the farthest voter | One slow origin would slow every failover |
+| Count the peak's whole round trip (built first) | Origins 180 ms apart got 2 s from 40 ms of jitter, and the hysteresis kept it. Only the excess over the shortest counts now, and a timeout falls once it is 1.5 times too long |
 | Follow the peak in steps of 15% | Each step restarts Raft, and peaks vary |
 | The third-longest of 20 probes, at the majority, in two steps (chosen) | The probes exist for the detection of slow origins |
 | Silence a leader with `runtime_config().heartbeat(false)` | A repeated append would still keep a follower from voting, so the transport refuses both |

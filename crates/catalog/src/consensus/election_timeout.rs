@@ -9,7 +9,7 @@ use super::{metrics::METRICS, node::Node};
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 6;
 /// A change restarts Raft, and on the leader costs an election, so small ones are not made.
 const MIN_INCREASE_FACTOR: f64 = 1.15;
-const MIN_DECREASE_FACTOR: f64 = 2.0;
+const MIN_DECREASE_FACTOR: f64 = 1.5;
 /// How long the timeout must have been too long without interruption.
 const MIN_TIME_BEFORE_DECREASE: Duration = Duration::from_secs(60);
 /// The multiples of the configured timeout that peaks can cause. Peaks vary, so the steps are large.
@@ -19,8 +19,8 @@ const PEAK_FACTORS: [u32; 2] = [2, 4];
 struct RoundTrips {
     /// To the farthest voter, without the delays of load.
     sustained: Duration,
-    /// To a majority, with those delays.
-    peak: Duration,
+    /// What load often adds to the round trip to a majority.
+    peak_delay: Duration,
 }
 
 /// Chooses the election timeout. No I/O and no clock.
@@ -39,8 +39,8 @@ impl TimeoutPlanner {
         now: Instant,
     ) -> Option<Duration> {
         let minimum = self.minimum;
-        let [sustained, peak] =
-            [round_trips.sustained, round_trips.peak].map(|time| ROUND_TRIPS_PER_TIMEOUT * time);
+        let [sustained, peak] = [round_trips.sustained, round_trips.peak_delay]
+            .map(|time| ROUND_TRIPS_PER_TIMEOUT * time);
         let mut target = minimum.max(sustained);
         for factor in PEAK_FACTORS {
             if peak > target.mul_f64(MIN_INCREASE_FACTOR) {
@@ -71,8 +71,11 @@ impl Node {
             let current = self.get_election_timeout();
             METRICS.election_timeout.set(current.as_secs_f64());
             if let Some(sustained) = self.barrier.get_longest_round_trip()
-                && let peak = self.barrier.get_peak_round_trip().unwrap_or_default()
-                && let round_trips = (RoundTrips { sustained, peak })
+                && let peak_delay = self.barrier.get_peak_delay().unwrap_or_default()
+                && let round_trips = (RoundTrips {
+                    sustained,
+                    peak_delay,
+                })
                 && let Some(timeout) = planner.plan_timeout(current, round_trips, Instant::now())
                 && self.set_election_timeout(timeout).await.is_ok()
             {
@@ -87,7 +90,7 @@ impl Node {
 mod tests {
     use super::*;
 
-    /// Each step has a time in seconds, and the sustained and peak round trips in milliseconds.
+    /// Each step has a time in seconds, and the sustained round trip and the peak delay in milliseconds.
     /// Returns the timeout after the last, in milliseconds.
     fn run_steps(initial_timeout: u64, steps: &[(u64, u64, u64)]) -> u128 {
         let (start_time, mut timeout) = (Instant::now(), Duration::from_millis(initial_timeout));
@@ -95,10 +98,17 @@ mod tests {
             minimum: Duration::from_millis(500),
             last_needed_time: start_time,
         };
-        for &(seconds, sustained, peak) in steps {
-            let [sustained, peak] = [sustained, peak].map(Duration::from_millis);
+        for &(seconds, sustained, peak_delay) in steps {
+            let [sustained, peak_delay] = [sustained, peak_delay].map(Duration::from_millis);
             let now = start_time + Duration::from_secs(seconds);
-            let next = planner.plan_timeout(timeout, RoundTrips { sustained, peak }, now);
+            let next = planner.plan_timeout(
+                timeout,
+                RoundTrips {
+                    sustained,
+                    peak_delay,
+                },
+                now,
+            );
             timeout = next.unwrap_or(timeout);
         }
         timeout.as_millis()
@@ -111,14 +121,15 @@ mod tests {
             (500, 0, 90, 500),
             (500, 0, 100, 600),
             (500, 0, 180, 1080),
-            (1080, 600, 120, 1080),
+            (1080, 600, 130, 1080),
+            (2000, 60, 180, 1080),
             (1080, 59, 1, 1080),
             (1080, 60, 1, 500),
             (660, 60, 80, 660),
             (660, 60, 10, 500),
             (2400, 60, 150, 900),
         ] {
-            let step = (seconds, round_trip, round_trip);
+            let step = (seconds, round_trip, 0);
             assert_eq!(run_steps(current, &[step]), expected, "{current} {step:?}");
         }
     }

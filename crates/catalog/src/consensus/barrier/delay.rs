@@ -72,9 +72,9 @@ impl DelaySampler {
         self.delay
     }
 
-    /// Returns the longest recent round trip that was no single pause.
-    pub fn get_peak_round_trip(&self) -> Option<Duration> {
-        self.list_counted_samples().first().copied()
+    /// Returns the longest recent excess over the shortest round trip that was no single pause.
+    pub fn get_peak_delay(&self) -> Option<Duration> {
+        Some(*self.list_counted_samples().first()? - *self.round_trips.iter().min()?)
     }
 
     /// Longest first.

@@ -293,15 +293,15 @@ impl<Waiter> Driver<Waiter> {
             .max()
     }
 
-    /// Returns the peak round trip to the nearest voters that make a quorum with this origin. A slow
+    /// Returns the peak delay of the fastest voters that make a quorum with this origin. A slow
     /// minority does not raise it.
-    pub fn get_peak_round_trip(&self, now: Instant) -> Option<Duration> {
+    pub fn get_peak_delay(&self, now: Instant) -> Option<Duration> {
         let voters = self.peers.iter().filter(|peer| peer.is_voter);
         let required_count = voters.clone().count().div_ceil(2);
         let mut peaks = Vec::from_iter(
             voters
                 .filter(|peer| peer.get_silence(now) < Some(self.request_timeout))
-                .filter_map(|peer| peer.delays.get_peak_round_trip()),
+                .filter_map(|peer| peer.delays.get_peak_delay()),
         );
         peaks.sort_unstable();
         peaks.into_iter().take(required_count).next_back()

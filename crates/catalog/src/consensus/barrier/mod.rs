@@ -185,8 +185,8 @@ impl Barrier {
         self.state.lock().driver.get_longest_round_trip()
     }
 
-    pub fn get_peak_round_trip(&self) -> Option<Duration> {
-        self.state.lock().driver.get_peak_round_trip(Instant::now())
+    pub fn get_peak_delay(&self) -> Option<Duration> {
+        self.state.lock().driver.get_peak_delay(Instant::now())
     }
 
     /// Returns for how long the origin `name` has left a probe unanswered.

@@ -391,7 +391,9 @@ impl Node {
         }
         let membership = metrics.membership_config.membership();
         regions.retain(|node_id, _| membership.get_node(node_id).is_some());
-        let member_timeout = MEMBER_TIMEOUT_FACTOR * self.get_election_timeout();
+        // Load raises the election timeout, and publishes may be waiting for an eviction.
+        let election_timeout = (self.get_election_timeout()).min(2 * self.config.election_timeout);
+        let member_timeout = MEMBER_TIMEOUT_FACTOR * election_timeout;
         let (known_regions, slow_origins) = (&*regions, self.list_slow_origins());
         let candidates =
             get_newest_members(membership)
