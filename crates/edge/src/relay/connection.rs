@@ -187,8 +187,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             }
             self.is_pipelining |= !self.queue.is_empty() || self.has_ended_output();
             // The origin decides by it whether the request's response can start. It leaves with the
-            // request, and causes no write of its own if the client only closes.
-            if self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT {
+            // request, and causes no write of its own if the client only closes. After the client's EOF,
+            // the origin keeps the connection until it has the last credit.
+            if self.has_read_eof
+                || self.queue.drained_length - self.credited_length >= MIN_PIGGYBACKED_CREDIT
+            {
                 self.defer_credit(links);
                 self.credit_time = now;
             }
