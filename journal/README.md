@@ -153,6 +153,7 @@ seen once) and T (faults of the tests).
 - [Benchmark method](benchmark-method.md)
 - [Baseline](baseline.md)
 - [Emulating a wide-area network on one machine](wide-area-benchmark.md)
+- [Growth curves on one machine](growth.md)
 - [Scale test](scale-test.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Release day at its real rate](release-day.md)
