@@ -4,6 +4,7 @@ import collections
 import contextlib
 import itertools
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -19,6 +20,7 @@ from regressions.support.case import log_line
 from regressions.support.clocks import AdjustableClock
 from regressions.support.cluster import BINARY, KIB, MIB, create_content, find_free_port
 from regressions.support.http_client import PipelinedDownload, fetch_when_available
+from regressions.support.waiting import wait_until
 
 UPLINK_MEGABITS_PER_SECOND = 200
 # Thinning and collection happen within a run. A rollback reaches back five generations.
@@ -28,6 +30,7 @@ ORIGIN_SETTINGS += [
     f"admission.uplink_megabits_per_second={UPLINK_MEGABITS_PER_SECOND}",
 ]
 CORPUS_ARGUMENTS = ["--packages=300", "--package-size=1MB", "--indexes=4", "--images=1", "--image-size=8MiB"]
+TAMPERING_KIND_COUNT = 8
 CLOCK_OFFSETS = [-40 * 86400, -7200, -30, 30, 7200, 40 * 86400]
 BUCKET_FAULTS = [{"*": "reset"}, {"*": "throttle"}, {"GET": "corrupt"}, {"PUT": "lose-reply"}, {"*": "hold"}]
 
@@ -106,13 +109,20 @@ def start_hostile_edge(site: Site) -> subprocess.Popen:
 
 
 def stop_hostile_edge(site: Site, history: History, process: subprocess.Popen) -> None:
+    def count_tamperings() -> collections.Counter[str]:
+        counts: collections.Counter[str] = collections.Counter()
+        for count, kind in re.findall(
+            r"^(\d+) (\w+)", (site.output_directory / "hostile-edge.log").read_text(), re.MULTILINE
+        ):
+            counts[kind] += int(count)
+        return +counts
+
+    wait_until(lambda: len(count_tamperings()) == TAMPERING_KIND_COUNT, 180, 1)
     assert process.poll() is None, "the hostile edge has exited"
     process.kill()
     process.wait()
-    counts: collections.Counter[str] = collections.Counter()
-    for line in (site.output_directory / "hostile-edge.log").read_text().splitlines():
-        counts[line.split()[1].split("(")[0]] += int(line.split()[0])
-    assert len(counts) == 8 and all(counts.values()), f"the hostile edge applied only {counts}"
+    counts = count_tamperings()
+    assert len(counts) == TAMPERING_KIND_COUNT, f"the hostile edge applied only {counts}"
     history.counts["records or blobs that the hostile edge tampered with"] = counts.total()
     # A malicious edge can keep content that is taken down.
     shutil.rmtree(site.edges[-1]["data_directory"])

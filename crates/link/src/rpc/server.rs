@@ -347,6 +347,9 @@ impl RpcServer {
             Role::Origin | Role::Admin | Role::Publisher => 16 << 20,
             Role::Edge | Role::Steering => 256 << 10,
         };
+        // By default, 20 requests that are cancelled before they are accepted close the connection. An origin's
+        // hedged reads cancel more than that during a short stall of this node.
+        let max_reset_count = (peer.role == Role::Origin).then_some(usize::MAX);
         let connection = Arc::new(self.admit_connection(peer).await?);
         let service = hyper::service::service_fn(|request| {
             self.clone().answer_request(connection.clone(), request)
@@ -357,6 +360,7 @@ impl RpcServer {
             .initial_stream_window_size(window / 2)
             .max_frame_size(MAX_FRAME_SIZE)
             .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
+            .max_pending_accept_reset_streams(max_reset_count)
             .serve_connection(TokioIo::new(FrameMeter::new(stream, &*connection)), service);
         self.supervise_connection(&connection, serving, || connection.has_stalled_response())
             .await
