@@ -266,7 +266,9 @@ def main() -> None:
                 capture_output=True,
             )
             cluster.run_command("publish", "--prefetch", corpus)
-            pin_nodes(cluster, nodes, cpus)
+            # On a shared machine, other work can starve a pinned node, which is then not healthy.
+            if name != "none" or arguments.rate is None:
+                pin_nodes(cluster, nodes, cpus)
             if rate is None:
                 rate = arguments.load * measure_capacity(
                     cluster, arguments.load_program
