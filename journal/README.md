@@ -62,6 +62,7 @@ seen once) and T (faults of the tests).
 - [A thousand edges without a full mesh](fleet-size.md)
 - [How an edge notices a failed origin](origin-failover.md)
 - [Riding out link outages](outages.md)
+- [The peak misses, repeated on one machine](peak-misses.md)
 - [Any origin can tag a long response](takeover.md)
 - [Takeover of kept-alive and pipelined connections](pipeline-takeover.md)
 - [One link or several](links-under-loss.md)

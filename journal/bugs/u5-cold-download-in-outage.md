@@ -18,6 +18,7 @@ what the client has read. `publish --prefetch` fills the content first.
 It was not kept. Any client could make the origins send 13 times what it reads, from an uplink that admission shares among all cold files. That would cause refusals
 in normal use, to avoid a wait in an outage of all origins.
 
-The 9 old downloads of release day whose tag reserve was short (journal/release-day.md) were not traced.
+A smaller fill does not change that trade. To continue for `T` seconds, a download of age `A` needs `T / A` times what it has read: 6 times for a minute at an age of 10 s.
+Filling only as much again as it has read would double an abort's cost, and cover a minute only for downloads that are a minute old. The download loses nothing but the wait.
 
 **Tests.** `U5`, expected to fail.

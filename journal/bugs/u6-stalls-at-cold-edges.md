@@ -1,4 +1,4 @@
-# U6: stalls of 5 to 13 s at 300 cold edges (open)
+# U6: stalls of 5 to 13 s at 300 cold edges (not reproduced)
 
 **Found by** the measurements in docs/wide-area.md, where the worst machine needed four times its usual CPU time.
 
@@ -7,4 +7,4 @@ So stalls grow with a lack of CPU time, but the reported ones did not recur, and
 
 **A possible cause, by reading.** The waits of several hedges added up, which [B11](b11-waits-for-silent-peers.md) has limited to 8 s. An edge that itself lacks CPU time still waits 20 s.
 
-**Tests.** None.
+**Tests.** None. A [later attempt](../peak-misses.md#cold-edges) with 100 edges and one starved region had stalls of up to 5.2 s there, and 3.3 s elsewhere.

@@ -26,3 +26,17 @@ with the sample in progress, and a tenth of a busy second suffices. Alternating 
 
 So the case still fails at times. The 60 to 70 downloads of the first second are admitted before any tag is late, and each needs up to 3 s of tags at once. The next step is to count that
 initial debt against the measured rate. The run with 24,000 clients was not repeated.
+
+## An earlier signal
+
+A sweep counts as late only once the duration of its refill has passed too, 0.8 s for a new download. `experiments/peak-misses/early-lateness.patch` lets admission trust the measurement 250 ms after
+a missed deadline. Alternating runs of the test's load for 15 s, at a load average of about 300:
+
+| | Committed after 2 s, over the measured capacity | Stalled for over 1 s, of about 100 | Longest stall, s |
+|---|---|---|---|
+| Without it | 1.7, 2.3, 2.6 | 55, 44, 73 | 2.1, 2.4, 2.6 |
+| With it | 1.9, 2.7, 2.9 | 57, 34, 57 | 2.5, 2.0, 2.6 |
+
+It gains nothing, and was not kept. Without CPU priority, both stalled for up to 5 to 6 s. This origin tags 50 to 90 MB/s, under 2% of the nominal rate, and a second's arrivals are twice what it can carry.
+Only a lower first guess would refuse them in time, and that [refuses bursts](../release-day.md#admission-follows-the-reserves) on every healthy origin, whose retries wait 1 to 5 s.
+An origin with a whole core has [no stall](../peak-misses.md#overload).
