@@ -191,8 +191,20 @@ Release builds without link-time optimization, 112 faults for each seed, on one 
 | | 2 | An origin never caught up ([H400](bugs/h400-snapshot-needs-damaged-page.md), fixed), and 99 requests got `no_quorum` during healthy restarts |
 | | 3 | A restart in place was refused for lack of a quorum, and the suite timed out |
 | | 4 | 146 requests got `no_quorum` during healthy restarts |
-| 0049b6f7; 100 to 650, at a higher priority than the other work | 1, 2, 4 to 8, 10, 11 | No violation |
+| 0049b6f7; 100 to 650, at a higher priority than the other work | 1, 2, 4 to 8, 10 to 12 | No violation |
 | | 3 | 32 requests got `no_quorum` during healthy restarts, near the highest load |
-| | 9 | 52 listings lacked a date ([B401](bugs/b401-slow-clock-withholds-date.md), open) |
+| | 9 | 52 listings lacked a date ([B401](bugs/b401-slow-clock-withholds-date.md), fixed) |
+| 26237184, with link-time optimization; about 350, at a higher priority | 1 to 6, 8 to 12 | No violation |
+| | 7 | 231 responses lacked a date: B401 again, with one of four origins down |
 
-The refusals are [H402](bugs/h402-starved-restart-refusals.md).
+The refusals are [H402](bugs/h402-starved-restart-refusals.md), since fixed. The last run checked 15.5 million responses.
+
+Shorter runs followed both fixes, with development builds at the priority of the other work, at load averages of 200 to 1,150. All but the first were cut short
+in the same minute, when work with a higher priority left them no CPU time for over 120 s. So was a run of a build without the fixes.
+
+| Arguments | Faults | Responses | Violations before that |
+|---|---|---|---|
+| `--seed 481 --origins 4`: clock steps, kills, pauses and suspensions | 80 | 14,129 | None, but none without the fixes either |
+| `--seed 484 --origins 4`: clock steps and kills | 62 | 9,562 | None; 109 missing dates in 74 faults without the fixes |
+| `--seed 482 --origins 8 --regions --concentrate-load` | 34 | 174,736 | None |
+| `--seed 483 --origins 5`: restarts in place, partitions, delays and slow syncs | 15 | 201,908 | 12 requests failed during healthy restarts ([H480](bugs/h480-starved-restart-loses-requests.md), open) |

@@ -190,3 +190,7 @@ the old one refused 706 of 40,101 requests with `no_quorum`, and the new one non
 
 Twice in the new build's run, round trips reached 0.5 to 1.3 s, and it had no leader for 20 s. Votes, probes and connection attempts still had their fixed second, and each that expired
 closed the peer's connections. That timeout is now at least the election timeout. The table's figures precede this change.
+
+The effect on a distant cluster's failover is not measured. Three attempts at `bench-failover pause --origins 8`, with round trips of 180 and 300 ms and both builds at once, ran at load
+averages of 90 to 1,100, and most trials of either build stalled or failed. In the quietest, at 180 ms, the last three trials had a new leader after 2.8, 1.8 and 1.7 s, against 1.7, 1.4 and 0.2 s
+before; the 0.2 s cannot be a failover. That run showed that jitter doubled the timeout, which was then corrected.
