@@ -95,6 +95,17 @@ A burst left its kept-alive connections open for 75 s, and a full origin refused
 A flood shortens the timeout only for edges and prefixes that hold at least 3/4 of the mean. An edge can state false prefixes, which lowers only the mean of its own clients.
 Connections whose clients would not repeat a request are exempt, so a flood that imitates those is limited by its share alone, as before.
 
+With `splitkey-load`: 2,100 requests a second, a fifth on new connections, while three origins with a limit of 2,400 run 1.4% of the time for 7 s. One run each, on a busy machine:
+
+| | Refusals until 2 s after that | In the next 2 s; the 12 s after those | Connections of an origin at the end | Requests that failed after their handshake |
+|---|---|---|---|---|
+| Before | 14,862 | 39; 142 | 2,147 to 2,344 | 0 |
+| After | 25,350 | 248; 0 | 1,265 to 1,513 | 0 |
+
+The change frees the limit, but saves no refusal while connections wait for a slow origin; the second run had more, for an unknown reason. With a limit of 400, which is under 3 s of new connections,
+and a load average of 400, neither build recovered in 15 s: 236 and 842 of about 2,700 requests on new connections were served, and after the change 337 requests on reused connections crossed a close. A connection is idle for 1 to 2.5 s before it closes,
+so the limit must hold several seconds of arrivals. The default holds 16 s of the target's.
+
 ## The cap
 
 A token bucket emits its rate plus its burst in a second, so they are 96% and 3% of the cap. The end-to-end test still
