@@ -39,7 +39,7 @@ use crate::{
         position::SharedPosition,
         types::{Entry, LogHistory, LogId, StoredMembership, Types},
     },
-    state::{CatalogState, FormatVersion, Outcome},
+    state::{CatalogState, FormatVersion, Outcome, PublicationId},
 };
 
 /// The snapshot file is written when the log after it exceeds both this length and a fraction of its own, which
@@ -137,9 +137,13 @@ impl Applied {
     }
 }
 
-#[derive(Default)]
+/// It does not hold the file's state, which would keep the drafts of ended publications in memory.
+#[derive(Clone, Default)]
 struct SnapshotFile {
-    applied: Arc<Applied>,
+    log_id: Option<LogId>,
+    has_earlier_format: bool,
+    /// The open publications with more than [`MAX_ENDED_BATCH_COUNT`] batches.
+    long_publication_ids: Vec<PublicationId>,
     length: u64,
 }
 
@@ -215,48 +219,39 @@ impl StateStore {
         self.is_apply_blocked.load(SeqCst)
     }
 
-    /// Tells whether the log after `applied` exceeds `length` and the least length per snapshot.
-    fn is_log_longer(&self, applied: &Applied, length: u64) -> bool {
+    /// Tells whether the log after `log_id` exceeds `length` and the least length per snapshot.
+    fn is_log_longer(&self, log_id: Option<LogId>, length: u64) -> bool {
         let min_length =
             MIN_LOG_LENGTH_PER_SNAPSHOT.min(self.pages.cache_size as u64 / CACHE_SIZE_PER_LOG_BYTE);
-        (self.log).estimate_length_from(applied.progress.log_id.next_index())
-            > length.max(min_length)
+        (self.log).estimate_length_from(log_id.next_index()) > length.max(min_length)
     }
 
     /// Tells whether Raft should take a snapshot, after which it purges the log.
     pub fn is_snapshot_due(&self) -> bool {
-        let (snapshot, catalog_length) = (
-            self.snapshot.lock().clone(),
+        let (log_id, catalog_length) = (
+            self.snapshot.lock().progress.log_id,
             *self.directory.removal_length.lock(),
         );
         let file_length = self.snapshot_file.lock().length;
         let max_length = (MAX_UNPURGED_LOG_LENGTH.min(catalog_length / 2)).max(file_length / 2);
-        self.is_log_longer(&snapshot, max_length)
+        self.is_log_longer(log_id, max_length)
     }
 
     /// Tells whether to write the snapshot file even if Raft takes no snapshot.
     pub fn is_save_due(&self) -> bool {
-        let (saved, file_length) = {
-            let file = self.snapshot_file.lock();
-            (file.applied.clone(), file.length)
-        };
+        let saved = self.snapshot_file.lock().clone();
         let applied = self.get_applied();
-        let (old, new) = (&saved.catalog, &applied.catalog);
-        let long_ids = Vec::from_iter(old.iter_publications().map(|(id, _)| id).filter(|id| {
-            (old.get_reserved_blobs(*id))
-                .is_some_and(|batches| batches.len() > MAX_ENDED_BATCH_COUNT)
-        }));
-        let has_ended_publication =
-            (long_ids.iter()).any(|id| new.get_reserved_blobs(*id).is_none());
-        let max_length = match long_ids.is_empty() {
-            true => file_length / SNAPSHOT_LENGTH_PER_LOG_BYTE,
-            false => file_length / 2,
+        let has_ended_publication = (saved.long_publication_ids.iter())
+            .any(|id| applied.catalog.get_reserved_blobs(*id).is_none());
+        let max_length = match saved.long_publication_ids.is_empty() {
+            true => saved.length / SNAPSHOT_LENGTH_PER_LOG_BYTE,
+            false => saved.length / 2,
         };
-        let is_migrated =
-            saved.progress.log_id.is_some() && old.get_format_version() < FormatVersion::SEVENTH;
-        new.get_format_version() >= FormatVersion::SEVENTH
-            && applied.progress.log_id > saved.progress.log_id
-            && (is_migrated || has_ended_publication || self.is_log_longer(&saved, max_length))
+        applied.catalog.get_format_version() >= FormatVersion::SEVENTH
+            && applied.progress.log_id > saved.log_id
+            && (saved.has_earlier_format
+                || has_ended_publication
+                || self.is_log_longer(saved.log_id, max_length))
     }
 
     /// Writes the snapshot file, and returns its state. Repeats a failed write.
@@ -286,13 +281,21 @@ impl StateStore {
         !self.saved_manifests.lock().is_empty()
     }
 
-    fn record_snapshot_file(&self, applied: Arc<Applied>, length: u64) {
+    fn record_snapshot_file(&self, applied: &Applied, length: u64) {
         let page_length = self.pages.get_current().store.get_statistics().stored_size;
-        let replaced = std::mem::replace(
-            &mut *self.snapshot_file.lock(),
-            SnapshotFile { applied, length },
-        );
-        drop(replaced);
+        let (log_id, catalog) = (applied.progress.log_id, &applied.catalog);
+        let is_long = |id: &PublicationId| {
+            (catalog.get_reserved_blobs(*id))
+                .is_some_and(|batches| batches.len() > MAX_ENDED_BATCH_COUNT)
+        };
+        let ids = catalog.iter_publications().map(|(id, _)| id);
+        *self.snapshot_file.lock() = SnapshotFile {
+            log_id,
+            has_earlier_format: log_id.is_some()
+                && catalog.get_format_version() < FormatVersion::SEVENTH,
+            long_publication_ids: Vec::from_iter(ids.filter(is_long)),
+            length,
+        };
         *self.directory.removal_length.lock() = (length + page_length).min(MAX_REMOVAL_LENGTH);
     }
 
@@ -315,7 +318,7 @@ impl StateStore {
                 Applied::from_snapshot(progress, Arc::new(catalog))
             }
         });
-        self.record_snapshot_file(applied.clone(), length);
+        self.record_snapshot_file(&applied, length);
         *self.snapshot.lock() = applied.clone();
         self.set_applied(applied);
         Ok(())
@@ -385,7 +388,7 @@ impl StateStore {
         }
         directory.handle.sync_all()?;
         saved_manifests.drain(..replaced_count);
-        self.record_snapshot_file(applied.clone(), length);
+        self.record_snapshot_file(&applied, length);
         if let Err(error) = self.pages.remove_earlier_stores(number) {
             tracing::warn!("cannot delete an unused page store of the catalog: {error}");
         }
