@@ -91,9 +91,10 @@ fn moves_the_downloads_of_a_dead_origin() -> Result<()> {
         (cluster.origins[index].read_metrics()).map_or(0.0, |metrics| metrics.sum(name))
     };
     let result = (|| {
-        // The two links lead to origin-0 and origin-1, with 32 clients each.
+        // The two links lead to origin-0 and origin-1, with 32 clients each. One descriptor would not suffice,
+        // because its download may already have all its tags.
         wait_until("origin-0 has descriptors of origin-1", || {
-            get_metric(0, "splitkey_origin_descriptors") > 32.0
+            get_metric(0, "splitkey_origin_descriptors") > 48.0
         })?;
         cluster.origins[1].kill()?;
         wait_until("origin-0 takes over a download", || {

@@ -17,7 +17,7 @@ use splitkey_harness::{
     http::{ResponseHead, format_request},
     tls::{MemoryTransport, create_session},
 };
-use splitkey_link::frame::{Attach, DescriptorId, EdgeFrame, OriginFrame, Splice};
+use splitkey_link::frame::{Attach, CloseReason, DescriptorId, EdgeFrame, OriginFrame, Splice};
 use splitkey_record::{CHUNK_LENGTH, ContentType, count_records, split_into_records};
 
 use super::{RESERVE_SECONDS, Run};
@@ -25,10 +25,16 @@ use super::{RESERVE_SECONDS, Run};
 /// The thresholds at which a real edge sends a credit early.
 const MIN_URGENT_CREDIT: u64 = 128 << 10;
 const REFILL_TIME: Duration = Duration::from_millis(400);
+/// Like a real edge, a link repeats a refused `Attach`: the origin's read barrier may have timed out.
+const MAX_ATTACH_ATTEMPT_COUNT: u32 = 60;
 
 pub struct Client {
     pub index: u64,
     pub has_failed: bool,
+    /// Set until the next call of [`Self::attach_download`].
+    pub is_attach_refused: bool,
+    /// The `Attach` frames since the last `Attached`.
+    attach_attempt_count: u32,
     id: u64,
     file: CorpusFile,
     session: SslStream<MemoryTransport>,
@@ -64,6 +70,8 @@ impl Client {
         let mut client = Self {
             index,
             has_failed: false,
+            is_attach_refused: false,
+            attach_attempt_count: 0,
             id,
             next_offset: if has_random_offset {
                 rand::random_range(0..file.size)
@@ -134,7 +142,7 @@ impl Client {
 
     /// Asks for the tags that the download lacks, under `new_id`. It fails without a descriptor.
     pub fn attach_download(&mut self, new_id: u64, output: &mut Vec<u8>) {
-        self.id = new_id;
+        (self.id, self.is_attach_refused) = (new_id, false);
         if self.next_offset == self.file.size {
             return;
         }
@@ -150,6 +158,7 @@ impl Client {
             is_optional: false,
         };
         (self.received, self.drained, self.credited) = (attach.queued_length, 0, 0);
+        self.attach_attempt_count += 1;
         EdgeFrame::Attach(attach).encode(new_id, output);
     }
 
@@ -196,6 +205,12 @@ impl Client {
             OriginFrame::Splice(splice) => self.handle_splice(splice, run)?,
             OriginFrame::Descriptor { id, .. } => {
                 self.descriptor = Some((id, self.next_sequence, self.next_offset));
+            }
+            OriginFrame::Attached => self.attach_attempt_count = 0,
+            OriginFrame::Close(CloseReason::Refused)
+                if (1..MAX_ATTACH_ATTEMPT_COUNT).contains(&self.attach_attempt_count) =>
+            {
+                self.is_attach_refused = true;
             }
             OriginFrame::Close(_) => self.has_failed = self.next_offset < self.file.size,
             _ => {}

@@ -134,6 +134,12 @@ pub async fn run_link(
         if now >= credit_time {
             credit_time = now + CREDIT_INTERVAL;
             EdgeFrame::Ping(0).encode(LINK_ID, &mut output);
+            let refused = Vec::from_iter(clients.extract_if(|_, client| client.is_attach_refused));
+            for (_, mut client) in refused {
+                last_id += 1;
+                client.attach_download(last_id, &mut output);
+                clients.insert(last_id, client);
+            }
             for client in clients.values_mut() {
                 client.send_credit(&mut output);
                 client.sample_reserve(&run);
