@@ -38,7 +38,7 @@ def run_scenario(server: S3Server) -> None:
                 with create_site(binary=binary) as site:
                     upgrades.check_direct_upgrade(site, history, minor_version)
         case "edges-first" | "origins-first":
-            with create_site(binary=releases[3]) as site:
+            with create_site(binary=releases[3], origin_settings=upgrades.ORIGIN_SETTINGS) as site:
                 upgrades.check_rolling_upgrade(
                     site, history, options.seed, releases[3], options.scenario == "edges-first"
                 )

@@ -16,6 +16,8 @@ from regressions.support.cluster import BINARY, KIB, MIB, create_content, write_
 from regressions.support.http_client import SlowDownload, create_passthrough_context, fetch_when_available
 from regressions.support.waiting import wait_until
 
+# So that the image's downloads are long downloads.
+ORIGIN_SETTINGS = ["tagging.min_takeover_size=32MiB"]
 SETTINGS = '[[location]]\nprefix = "/old"\nredirect = "/static/pool"\nheaders.X-Site = "1"\n'
 STATIC_FILES = {
     **{f"pool/{index}.deb": create_content(index, index * index * 97) for index in range(60)},
@@ -162,7 +164,7 @@ def finish_downloads(history: History, step: str, downloads: list[SlowDownload])
 
 def check_rolling_upgrade(site: Site, history: History, seed: int, previous_binary: Path, edges_first: bool) -> None:
     """`site` runs `previous_binary`, which is release 0.4.0. Unless `edges_first`, one edge keeps it until the end."""
-    image, backup = create_content("image", 140 * MIB), site.directory / "backup-0.4.0"
+    image, backup = create_content("image", 40 * MIB), site.directory / "backup-0.4.0"
     write_static_archive(site, 4)
     generations = list_static_generations(site)
     expected = describe_static_archive(site, generations)
