@@ -55,8 +55,6 @@ class Injector:
 
     def kill_nodes(self, nodes: list[Node], erases_disks: bool = False) -> Iterator[None]:
         site = self.site
-        for origin in site.origins * erases_disks:
-            site.wait_until_ready(origin, COMMAND_DEADLINE_SECONDS)
         for node in nodes:
             site.kill_node(node)
             if erases_disks:
@@ -84,7 +82,9 @@ class Injector:
         """Half of them begin with a step of origin-0's clock."""
         orders = (self.random.sample(self.faults, len(self.faults)) for _ in itertools.count())
         for fault in itertools.islice(itertools.chain.from_iterable(orders), count):
-            # With a clock that is behind, a node does not start: its credential is not yet valid.
+            # A disk may be lost only after every origin was ready, which one with a clock far behind cannot become.
+            for origin in self.site.origins:
+                self.site.wait_until_ready(origin, COMMAND_DEADLINE_SECONDS)
             offset = self.random.choice(CLOCK_OFFSETS) * (self.random.random() < 0.5)
             self.clock.set_offset(offset)
             log_line("clock offset", offset)
