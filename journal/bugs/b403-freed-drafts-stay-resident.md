@@ -3,4 +3,6 @@
 - **Found by:** `rejected_publishes_free_their_memory`, whose origin grew by over its cap of 300 MiB. Commit fe21d6ab grew by 223 to 283 MiB, and f7de41ac by 285 to 290. The increase was not bisected.
 - **Cause:** no leak. mimalloc returns freed pages after 1 s, and one publish follows another sooner.
 - **Fix:** origins set that delay to 100 ms. The largest resident size in 20 samples of two runs was 307 MiB at 1 s, 244 at 100 ms and 196 at 0.
-- **Not measured:** its cost in page faults. The figures of `docs/performance.md` precede it.
+- **Its cost:** under 0.3% of a warm origin's profile, and under 2% of a cold one's.
+- **That was not all.** The test failed again on a busy machine, at 302 MiB. The record of the snapshot file held that file's whole state, and so a rejected draft,
+  beside the one in Raft's snapshot and the open one. It now holds a summary. Three runs then grew by 232 to 261 MiB.
