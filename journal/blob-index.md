@@ -56,6 +56,16 @@ At 100 million paths and 10 million blobs, the index takes 46 bytes for each blo
 A leader's first round of collection took 375 CPU-seconds there, and each later one 4 to 6. Both are about 35 µs for each member, which is looked up at random in the locations and in the index.
 A takedown's objects wait for that first round. Joining the two maps in key order should take a few µs for each member, and is not built. The old round was not measured at this size.
 
+That round takes one blocking thread and no lock that a request needs, but the locations filled the catalog's cache. An object's count of locations already says whether all its members are in it, so the round now
+looks up only those of other objects. With 2 million files, a cache of 409 MiB and 650 requests a second for 3,000 paths, one run each:
+
+| A leader's first round | CPU time | Pages read from the catalog | The cache, which had 193 MiB | p99 of requests in each 10 s; without a round |
+|---|---|---|---|---|
+| Each member's location | 55 s | 75,000 | Full | 0.9 to 1.3 ms; 0.7 to 1.2 |
+| Only those of partly used objects | 38 s | None besides the scrub's | 263 MiB | 0.6 to 1.1 ms; 0.9 to 1.1 |
+
+No request failed in either. The remainder should be the random lookups in the index; it was not profiled.
+
 The rebuild first filled the catalog's cache with whatever it had read, which a test of the start noticed. Scans now keep no page.
 
 ## Still proportional to the site

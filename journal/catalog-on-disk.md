@@ -68,7 +68,17 @@ nothing has to be pinned. One bit of a hash says whether the page has children, 
 | Taken once in a worker's turn of 100 requests | 0.98-0.99 µs | 1.25-1.56 µs |
 
 Alternating with release 0.4.0 (`experiments/catalog-store/popular_paths.rs`, wall time), on a busier machine and with 4 million paths: 0.92-1.20 against 1.04-1.36 µs on one
-thread, and 1.26-1.37 against 1.59-1.77 µs on four. The difference is 1 to 4% of a saturated worker's 12 µs for a request. It was not measured end to end.
+thread, and 1.26-1.37 against 1.59-1.77 µs on four. The difference is 1 to 4% of a saturated worker's 12 µs for a request.
+
+End to end (`experiments/catalog-store/popular_paths.py`), three sites of one origin got equal `small-files` sessions at the same time, on a busy machine. In µs of the origin's CPU time for a request:
+
+| Three rounds | 1,000 requests a second | 5,000 |
+|---|---|---|
+| Release 0.4.0, 10 million paths | 161, 201, 199 | 130, 133, 124 |
+| 0f779252, 10 million paths | 126, 152, 163 | 110, 106, 103 |
+| 0f779252, only the 4,000 popular paths | 116, 141, 145 | 103, 104, 94 |
+
+So it costs 0.76 to 0.84 of 0.4.0, thanks to the work on the request path. The large catalog itself costs 2 to 12%, which is more than the resolution alone had suggested, and was not profiled.
 
 `arc-swap` was rejected on paper, because dropping one scans every thread's slots. A thread's cache that outlives a turn could be the last holder of a whole replaced catalog, and free it on a relay thread.
 
@@ -85,10 +95,21 @@ percentile. [The manual](../docs/catalog-storage.md#measurements) has the figure
 
 The two changes were not measured apart. The preload competes for the disk during its first seconds, which may be why the lists gained nothing.
 
-- **A start can exceed 5 s.** The log grows to half of the snapshot file, which had 6.4 MB here and had not been replaced after 129 lists, and 1 s is a sole origin's wait for its recovery. A smaller fraction would make a
-  large import rewrite its batches more often than the present three times. Storing the batches in pages would remove that conflict.
-- **A cold lookup** takes at most three reads only once the cache has the upper pages of the large directories. In the first 1,000, 6,000 and 42,000 lookups, 86%, 94% and 99.3% did. A path here has
-  four pages that may be cold, and a record over 8 KiB takes a further read. Bytes read are no measure of this, because of read-ahead; these are waits in `io_schedule`, from `perf`.
+Those starts could exceed 5 s, because the log grew to half of the snapshot file, which had 6.4 MB. A smaller fraction had been rejected because a large import would rewrite its batches more often. But that
+concerns only a file with a long open publication, so any other is now replaced at 1/16. `large_site.py` with `PATHS_PER_ARCHIVE=200000` (20 million paths, 2 million files, a cache of 409 MiB) cuts the power of an ext4 file system
+on a loop device, and checks the last confirmed list afterwards. The time excludes the mount, and 1 s of it is a sole origin's wait for its recovery:
+
+| On one site, one build after the other | From the start to the first response | Median of a list of 100 changes |
+|---|---|---|
+| Half; a power loss after every 30 lists | 2.70, 3.05, 3.88, 4.34, 2.82 s | 0.13 to 0.15 s |
+| 1/16; after every 25 | 1.77, 2.41, 2.34, 1.73, 2.36, 2.84 s | 0.11 to 0.13 s |
+
+The slowest list took 0.28 s before and 0.26 s after, so writing the 10 MB file more often did not show. The log to apply is now at most 1 MiB for a file of up to 16 MiB. That is about 50 lists, which took 3.0 to 3.8 s at 100 million paths.
+
+**A cold lookup** takes at most three reads only once the cache has the upper pages of the large directories. In the first 1,000, 6,000 and 42,000 lookups at 100 million paths, 86%, 94% and 99.3% did. At 20 million, the mean and the p99 were
+2.1 and 4 in the first 1,000, and 1.6 and 3 in the next 5,000; the most was 6. A path here has four pages that may be cold, and a record over 8 KiB takes a further read. So four is this layout's floor for an empty cache. Three would need
+larger pages, which each commit copies, or a preload of the upper ones at each start. Bytes read are no measure of this, because of read-ahead; these are waits in `io_schedule`, from `perf`. They include those of background
+jobs: before the origin had become idle after its start, the p99 was 12.
 
 With `--small-catalog-cache`, 30 and 46 faults on three origins repaired 8 pages, and gave no stale or wrong response. No client met an unreadable page in those runs, since the
 workload's paths stay cached; `tests/regressions/storage/test_catalog_on_disk.py` covers that.
@@ -105,4 +126,4 @@ workload's paths stay cached; `tests/regressions/storage/test_catalog_on_disk.py
 ## Not done
 
 - **Open publications** keep their batches and drafts in memory. Storing drafts needs the symlink maps in pages first.
-- **Popular paths** were not compared with release 0.4.0 end to end.
+- **A power loss** was simulated only with 20 million paths.

@@ -53,18 +53,58 @@ The steps were measured only together.
 
 It is 1.34 to 1.38 times that without publishes, and the target is 1.2. The guess had been the publishes' CPU time, but 40% less of it changed nothing. The median rises too, from 3.0 to 3.35 ms, so every request pays.
 
-The likely cause, from the code: a relay thread runs the barrier's driver only while no barrier waits for the majority. Between continents, at 20 publishes a second, one nearly always does. The consensus thread
-then runs it, which adds two wake-ups to each request and queues it behind Raft's work. [A patch](../experiments/read-barrier/owner-in-read-groups.patch) leaves the owner alone in a read group. It passes the regression
-cases of `consensus` and a fault run with regions. On shared cores it gave 1.29 twice, against 1.58 and 0.62 without it, which is noise. It needs three runs on an idle machine.
+A relay thread runs the barrier's driver only while no barrier waits for the majority. Between continents, at 20 publishes a second, one nearly always does. The consensus thread
+then runs it, which adds two wake-ups to each request and queues it behind Raft's work. The roofline is the time without publishes: an unaffected request needs the same messages. Two things were tried.
+
+**The consensus thread's own work.** In a profile of the fifth minute it had 26% of an origin's CPU time, mostly in the kernel. Its largest function was `estimate_length_from`, which summed the whole log after
+each applied entry, up to about 80,000 entries before a purge. The log now keeps prefix sums. In the 30-minute runs below, the last tenth took 1.83 and 1.92 cores before, and 1.60 and 1.63 after; other commits lie between those builds.
+The short runs have a short log, so this is not the cause of their 1.3.
+
+**[A patch](../experiments/read-barrier/owner-in-read-groups.patch) leaves the owner alone in a read group.** `bench-publish-rate 1 --duration 25s --baseline 8s`, alternately, on a development build and a busy machine:
+
+| Three runs each, ms | Without it | With it |
+|---|---|---|
+| The median's increase under publishes | 0.07, 0.10, 0.03 | 0.01, 0.00, -0.02 |
+| p99 under publishes | 5.30, 4.85, 5.58 | 5.14, 5.09, 5.01 |
+| p99 without publishes | 5.22, 5.83, 6.04 | 5.76, 6.10, 5.45 |
+
+So the ownership explains the median. On this machine other work sets the p99, with publishes or without, and no idle one was free. A review on paper found the patch safe, but a busy owner could delay another worker's
+request for a changing path by 50 ms for each step. It stays an experiment until an idle machine shows a gain in the p99.
 
 ## 30 minutes
 
-[Both runs](../docs/performance.md#publishing) completed, but on a machine so starved that their latencies say little. No three minutes had a publish p99 under 2 s; the publishers run at the lowest priority.
-The origins' CPU time stayed at 1.7 to 2.3 cores. Their memory grew throughout, by 10 to 30 MiB a minute after the first five, and `catalog/` by about 10 MB a minute. The guess is the page cache,
-which may take 2 GiB; neither had levelled off. The benchmark printed only its first ten failures, so these runs do not show that none of the others was a stale response.
+Three pairs of runs, 1 and 20 archives side by side, all on a shared machine. The first pair was starved throughout (publish p99 37 and 22 s). The others had CPU priority over most other work:
+
+| Build | Publish p99 | In the other nine tenths of the run | Other paths' p99, to that without publishes | Failures | In the worst tenth |
+|---|---|---|---|---|---|
+| 26237184 | 4.30 s, 4.56 s | 0.72 to 1.33 s | 1.64, 2.57 | 18 and 58 requests | Another test used up the machine's memory |
+| 0f779252 | 2.00 s, 2.11 s | 0.73 to 0.81 s | 1.38, 1.39 | None | A test with 1,032 nodes ran at the same priority |
+
+No response was stale, no publish failed, and each rollback to the first minute worked. Both runs of a pair stalled in the same tenth, which was another one in each pair, so the stalls are not tied to the number of commits.
+In the second pair's other tenths, other paths' p99 was 1.02 to 1.19 times that without publishes. Neither pair meets the targets as a whole, and an idle run is still owed. The roofline of a publish is the 740 ms above.
+
+## For days
+
+Memory and `catalog/` had grown throughout each run. By reading, and by [runs at the maximum rate](../docs/catalog-storage.md#continuous-publishing) on a site of constant size:
+
+| What grows | Until |
+|---|---|
+| The versions' pages in memory, about 55 kB for each by the cache's estimate | The cache is full. With 20 archives the history reaches its limit after 20,000 commits, and thinning then makes neighbours share less |
+| Their pages on disk, and replaced blobs | `minimum_retention`. A thinned history still has most of the content that was replaced within it |
+| The commit log in `snapshot` | 16,384 records, about 3 MB |
+| The Raft log | 32 MiB |
+| The log file's reserved space, which is why `catalog/` is over twice the pages | 1 GiB |
+| The cost of the snapshot check after each entry | Each purge. Now constant, see above |
+| The blob index's work for an expiry, which compares the versions on both sides | `minimum_retention`; by reading it grows with the logarithm of the history's length |
+| The record of each path that was ever replaced | Never, by design; `max_former_paths` bounds it for publishers |
+
+With a retention of 2 minutes, the largest origin had 419 MiB after 50,000 commits and 423 MiB after 110,000, which is 92 minutes at 20 a second. Threads, descriptors and the cost of a commit were level too.
+That excludes a leak of more than about 100 bytes for each commit. The default retention needs 3.5 million commits to fill, and was run to 36,000.
+
+That run and one other ended when publishers got no answer for 20 s, at load averages of 400 to 1,000 and without CPU priority. Their logs were not kept. The runs with priority had no failed publish in those minutes, so we take it for starvation.
 
 ## Next
 
-- Run both for 30 minutes on an idle machine. The benchmark now counts its failures by kind.
+- Run both for 30 minutes on an idle machine, and the patch three times.
 - Buckets, and content over 256 KiB, still take the separate requests.
 - A command dials every origin to find the nearest. Remembering it would save seven handshakes and barriers.
