@@ -86,8 +86,12 @@ The three changes of the last row were not measured apart. Rotation delays an ed
 
 The restarts with four origins per machine include the script's kill of one region after 30 s. In the last columns, origins have thin LTO and edges do not.
 
-**The idle target of 0.1 cores is missed.** Two minutes after a start, without a profiler, the 32 origins took 0.116 on average (0.070 to 0.182), and 11 took under 0.1.
+**On guests, the idle target of 0.1 cores is missed.** Two minutes after a start, without a profiler, the 32 origins took 0.116 on average (0.070 to 0.182), and 11 took under 0.1.
 Probes of distance are then the most frequent request: 133 a second on each origin, beside 31 heartbeats. Taking distances from the relay's pings, for linked origins only, would remove most.
+That was not built: an origin chooses its gateways by timing every edge itself, and forgets one after 60 s, so a longer interval alone would save at most a quarter.
+
+On one machine of 32 cores, `scripts/benchmark-fleet-size --origins 32 --edges 1000` meets it, in one run of a release build: an idle origin took 0.056 cores (at most 0.073), 80 to 100 s after the start.
+All edges served 9.9 s after the start, 8.6 s after a restart of all origins, and 3.7 s after the loss of two. No change was aimed at this in between, so the difference is probably loopback against the guests' tunnels.
 
 **Wrong guesses.** Fewer attempts were expected to be enough. They gave a restart of 4.4 s with 42 edges on each of 24 machines, but there the edges' own tunnels limit the storm, and the old build started in 3 s too. The start improved only with the other two changes and an optimized build, which were not measured apart.
 

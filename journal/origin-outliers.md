@@ -65,7 +65,7 @@ starvation, 24 under loss and 208 with a hanging disk, which `status` had not na
 A one-way partition is a silent origin, as before: its open connections are closed after 1.2 s, and their requests in flight fail until the clients repeat them.
 In the simulation, neither pauses of the edge, 0.2% loss on all links for 30 minutes, nor a pause of 1 s of each origin in turn makes an outlier.
 
-## Each slow part at 70% of capacity
+## Each slow part at 70% of capacity: first series
 
 One run each, with [disk deadlines](disk-deadlines.md) and before the stricter confirmation, on 10 cores of a busy machine. Capacity is the highest tried arrival rate with a p99 under 50 ms, in steps of a quarter.
 With five origins, the edges and the generator share five cores, so they probably limit it and the origins are less than 70% busy. A first series at 70% of a closed loop's rate had a p99 of 0.4 to 5 s before the fault in most runs, and shows nothing.
@@ -89,3 +89,38 @@ The high values before a fault are probably the generator's start on cold edges.
 probably a drain's close of an idle connection. "Pending" ones were still waiting 3 s after the run; nothing can reach a client behind a partitioned edge.
 
 Repeats of the starved origin did not all recover: see [H392](bugs/h392-pings-miss-throttled-origin.md). Of 23 runs, 7 had 1 to 31 closed requests.
+
+## Second series
+
+After the fixes of [H390](bugs/h390-hanging-edge-disk-holds-requests.md), [H392](bugs/h392-pings-miss-throttled-origin.md), [B391](bugs/b391-slow-disk-not-named.md) and part of [H242](bugs/h242-loss-closes-connections.md), which were not measured apart.
+20 cores with priority over other work, whose load average was 160 to 900. Each cell has three runs: two of the development build, then one of the release build. Each measured its own capacity, and other work lowered that
+in the origins' second run, which was at about 35% of the first's capacity.
+
+| Fault | p99 before, ms | From 5 s | Failed requests | `status` names it after, s |
+|---|---|---|---|---|
+| **One of five origins; 11,695, 5,820 and 10,352 requests/s** | | | | |
+| Stopped for 90 ms of each 100 | 6, 5, 4 | 5, 4, 4 | 0, 0, 1 closed | 1.3, 1.3, 1.3 |
+| 15% loss | 5, 4, 465 | 5, 4, 5 | 0, 0, 0 | 3.2, 4.8, 3.1 |
+| 200 ms for each read | 5, 4, 5 | 5, 4, 6 | 0, 0, 0 | 2.1, 2.1, 2.2 |
+| Hanging disk | 7, 4, 319 | 7, 4, 6 | 0, 0, 3 closed | 2.1, 2.1, 1.6 |
+| One-way partition | 7, 4, 7 | 6, 4, 7 | **38, 15, 37** | 4.0, 4.0, 4.0 |
+| **One of four edges; 14,224, 12,024 and 11,483 requests/s** | | | | |
+| Stopped for 90 ms of each 100 | 9, 8, 7 | 8, 10, 7 | 0, 1 closed, 0 | 4.2, 3.7, 4.1 |
+| 15% loss | 7, 7, 9 | **441**, 9, 9 | **22 pending, 16 closed, 28 closed** | 7.2, 3.7, 5.8 |
+| 200 ms for each read | 7, 10, 7 | 8, 8, 6 | 0, 0, 0 | 3.1, 3.1, 3.1 |
+| Hanging disk | 8, 8, 8 | 8, 9, 7 | 0, 0, 2 closed | 3.1, 2.6, 3.1 |
+| One-way partition | 8, 7, 21 | 9, 7, 9 | **1,016, 790, 722 pending** | 4.2, 4.7, 4.2 |
+
+"From 5 s" pools five seconds. The worst single second from then on was 421 ms in the lossy edge's third run, and 21 ms in the starved edge's second. Requests that reach a slow cache disk before DNS has left it take up to 3 s.
+
+| Miss | Bottleneck | Limit |
+|---|---|---|
+| A partitioned origin's requests fail | Only it can read its connections' requests | Each connection with a request is closed after 1.2 s, and its client must repeat that. Only sharing the clients' keys would avoid it |
+| A partitioned edge's requests stay pending | No packet of the site reaches those clients | All that connect until DNS has left it, which is 3 s plus the TTL. Only the client's timeout and its next address help |
+| A lossy edge is found late | One probe at a time ([H490](bugs/h490-lossy-edge-found-late.md)) | Three probes of 0.2 to 3 s each, after up to 1 s for the first |
+| Single "closed" requests, and tens at a lossy edge | By reading, a drain closes a connection that has been idle for 1 s, and under loss a request is in transit for that long | HTTP/1.1 cannot close an idle connection without this race. The origin does it only to clients that repeat the request, as the generator did. A timeout of 15 s for these drains would remove most, and was not tried |
+
+### A healthy fleet
+
+Two attempts at 30 minutes with 400 to 500 requests a second are void, because the fleet was not healthy: work with a hundred times its CPU share starved it. With pinned nodes, at load averages of 80 to 620, there were 153 verdicts
+on five origins, and all four edges were found slow. Unpinned, at 40 to 1,160, p99 was 60 to 104 s, the origins lost their quorum, and there were 92 verdicts, beside 111 of the build before these fixes.

@@ -59,5 +59,5 @@ runs before the fleet's delay entered the margin:
 | A slow or a hung disk | 2.4 (2.6) | 2.5 (2.6) | 2.2 (2.3) |
 | Receives, but cannot send (no new mechanism) | 3.4 (3.9) | 5.4 (5.3) | 3.4 (4.6) |
 
-Before that change too, four healthy edges ran for 800 s at load averages up to 130, and none was left. Not measured: the clients' p99 at 70% of capacity, and loss under 20%, which by calculation is found
+Before that change too, four healthy edges ran for 800 s at load averages up to 130, and none was left. The clients' p99 at 70% of capacity is in [origin outliers](origin-outliers.md#second-series). Loss under 15% was not measured, and by calculation is found
 only if it delays over a third of the probes.
