@@ -107,7 +107,7 @@ in all, and the next run on the same machines took 5.88 s.
 
 ## Figures at commit ecc0806, beside release 0.2.0
 
-The runs of docs/wide-area.md. Release 0.2.0 ran on the same machines, before or after.
+On seven virtual machines (Zen 5), as above. Release 0.2.0 ran on the same machines, before or after.
 
 | Job | splitkey | `nginx-edge` | Ratio | Release 0.2.0 |
 |---|---|---|---|---|
@@ -145,3 +145,25 @@ Both LTO builds then alternated in one emulation, with four warm runs per round,
 | `spread` | 32 | 1.89 (1.85-2.18) | 1.88 (1.85-2.13) |
 
 So most of the difference was noise. At 100 ms, half of the connections take about 1 ms longer per request; the cause was not isolated.
+
+## Commit 06b2090b beside ecc0806
+
+The manual's figures were of ecc0806 on separate machines, and release 0.4.0 had since changed the pipeline window and the congestion control. So both LTO builds ran in the emulation, three rounds each, six emulations at a time
+on an idle Zen 3 guest. nginx took the same time beside both, within 1%, except for one package.
+
+| Job | `eu`: 06b2090b | ecc0806 | `spread`: 06b2090b | ecc0806 |
+|---|---|---|---|---|
+| apt, cold | **6.41** (6.12-6.71) | 5.94 (5.90-6.27) | **4.31** (4.07-4.74) | 4.15 (4.01-5.07) |
+| apt, warm | 3.81 (3.80-3.82) | 3.88 (3.86-3.94) | 2.98 (2.97-2.98) | 3.00 (2.94-3.01) |
+| apt, other list, cold | | | 5.42 (5.38-6.74) | 5.44 (5.23-6.26) |
+| apt, other list, warm | | | 3.49 (3.47-3.50) | 3.48 (3.44-3.50) |
+| apt, cached on another continent | | | 6.03 (5.85-6.12) | 6.33 (5.81-6.70) |
+| 50 small packages, cold | 6.31 (6.10-6.32) | 6.47 (6.47-6.49) | 1.97 (1.94-1.97) | 1.99 (1.99-2.02) |
+| 50 small packages, warm | 6.04 (6.04-6.05) | 6.12 (6.11-6.12) | 1.89 (1.88-1.89) | 1.91 (1.91-1.92) |
+| One package, cold | 0.387 (0.386-0.389) | 0.592 (0.591-0.595) | 0.145 (0.143-0.146) | 0.148 (0.147-0.152) |
+| One package, warm | 0.385 (0.382-0.388) | 0.385 (0.383-0.389) | 0.149 (0.142-0.180) | 0.146 (0.143-0.158) |
+| Image, cold | 6.07 (6.06-6.11) | 6.07 (6.07-6.07) | 5.72 (5.72-5.83) | 5.71 (5.70-6.39) |
+| Image, warm | 5.97 (5.97-5.97) | 5.97 (5.84-5.97) | 5.57 (5.57-5.57) | 5.58 (5.58-5.59) |
+
+Only cold apt is slower, by 8% and 4%, with overlapping ranges; the cause was not isolated. With regions, cold apt is slower in the emulation than on separate machines for every system (nginx 5.7 s against 4.8),
+probably because the emulation limits every path to 400 Mbit/s and not only the client's.
