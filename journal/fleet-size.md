@@ -95,5 +95,5 @@ All edges served 9.9 s after the start, 8.6 s after a restart of all origins, an
 
 **Wrong guesses.** Fewer attempts were expected to be enough. They gave a restart of 4.4 s with 42 edges on each of 24 machines, but there the edges' own tunnels limit the storm, and the old build started in 3 s too. The start improved only with the other two changes and an optimized build, which were not measured apart.
 
-**What remains (H300).** Edges still open about 35 links where 10 would do, probably because the ranking changes while latencies settle. Under congestion, forwarders report origins as unreached, which adds contacts, and a link that is silent for 1.2 s is replaced by a new handshake.
+**What remains (H300).** Edges still open about 35 links where 10 would do, in part because [unlinked origins look nearer](bugs/h300-restart-with-slow-packet-processing.md). Under congestion, forwarders report origins as unreached, which adds contacts, and a link that is silent for 1.2 s is replaced by a new handshake.
 Next: one budget for all of an edge's new connections, no replacement of a silent link without clients, and an origin that accepts no edges before it has a quorum.

@@ -16,7 +16,7 @@ cut by the leader's death. journal/balancing.md and the entries on takeover and 
 | Full, cold, 30 kB/s | 32d9cf3 | Fill stalled at most 4.2 s. One origin refused 156 requests in seconds 3 and 4, and 34 retries took over 5 s |
 | 32,000 clients, 2 origins of 2 cores | 9141b5a | No collapse and nothing cut, but 3,547 admitted downloads stalled for over 2 s |
 | 24,000 clients, the same origins | With eb1ef09 | 1,176 stalls in the first 30 s, then none for 120 s |
-| Full, 150 edge machines | With eb1ef09 | docs/release-day.md |
+| Full, 150 edge machines | With eb1ef09 | [Below](#the-figures-of-release-040) |
 
 ## Admission follows the reserves
 
@@ -64,3 +64,47 @@ That breaks P5 for one second of protection, and was not kept.
 
 - The starvation in the collapse looked like a stuck move between origins. It was the scheduler's order of late sweeps, which 8e5b3ee has too.
 - Six origins were expected to be saturated at 250 GB/s. They used 29 of their 48 cores.
+
+## The figures of release 0.4.0
+
+These are the only runs of 200,000 downloads through real edges. Each is one run on virtual machines (AMD EPYC with AVX-512, MTU 60,000), of a build that precedes the changes to admission and restarts in that release.
+
+### Full size
+
+The build is commit 0ce769a with the admission rule of eb1ef09. 8 origins have 8 cores each. 150 machines of 8 cores run two edges each, in 30 regions, half 20 ms and half 100 ms from the origins.
+Each also runs its 1,334 clients, so content stays on loopback and the network carries tags and fill. Edges have `relay.workers = 2` and
+`cache.memory_size = "5GiB"`; all else is default.
+
+The clients are `splitkey-load`, which checks every byte. They arrive over 60 s, start at random offsets, read 5 to 15 Mbit/s, and use
+both MACs equally. 600 package requests a second run beside them. A response that fails counts as cut, even though the client then resumes it.
+
+With warm caches, the leader is killed at 150 s, 15 edges at 170 s and the next leader at 210 s. A new version of every file (5.1 GiB) is
+published from 236 to 295 s. The run ends at 400 s.
+
+| | Result | Target |
+|---|---|---|
+| Delivered | 251 GB/s (2.0 Tbit/s) throughout; 93 TB | 2 Tbit/s |
+| Wrong or stale responses; 503s | 0; 0 | 0; 0 |
+| Longest stall, reconnections included | 1.3 s | 2 s |
+| Downloads cut by the two origins' deaths | 5, all under 1 s old at the time | None older than 10 s |
+| Clients of the dead edges with new bytes | All 9,902 within 0.9 s | 99.9% within 5 s |
+| Busiest origin's [demand](../docs/availability.md#balancing) over the mean, worst 10 s | 7% | 15% |
+| Package p99 | 369 ms; 336 ms without load | Twice that without load |
+| Delivered per origin CPU-second, once [reserves](../docs/availability.md#the-tag-reserve) are full at 130 s | 8.7 GB; the shared HMAC kernels alone give 13.9 | 8 GB |
+| The same over the whole run | 6.7 GB | |
+| Origin share | 0.17% with full reserves; 0.23% over the run | 0.3% |
+| An origin's peak memory and uplink | 9.6 GiB, 1.2 Gbit/s | |
+
+With empty edges and origin memory, and clients that read 30 kB/s so that fill does not saturate the interfaces, nothing is refused,
+the longest stall is 4.9 s (target 5 s), and the origins send 1.00 copies of the content.
+
+### A tenth of the size
+
+16 machines run 48 edges. Two origins have 2 cores, and one has 4. The first two rows have the same build, and the others commit 9141b5a.
+
+| Case | Result | Target |
+|---|---|---|
+| 24,000 clients want 30 GB/s from the two small origins, just started, which reach 17 GB/s | None cut; the excess gets 503, as do 0.6% of the package requests. **1,176 admitted downloads stall for up to 8 s in the first 30 s**, while the image loads into memory; then none until the next row | Admitted downloads keep their rate |
+| The third origin then starts with an empty disk | It has the content after 23 s, and 1,800 running downloads 2 s later. 9 downloads stall for up to 4.6 s while it copies | Takes over within 30 s |
+| Each origin restarts in place under 20,000 downloads | None cut. Each old process exits within 12 s | None; 60 s |
+| All origins are then cut off twice for 60 s, 55 s apart | **38 of 20,000 are lost.** 29 began in the 4 s before an outage and had no reserve yet; 9 had only 19 to 30 s of it | None |

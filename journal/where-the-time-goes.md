@@ -106,7 +106,7 @@ The same layout on other machines, whose origins lost 1.1 of 8 cores to other gu
 The second warm run drew more large files, and most of its cost does not follow bytes. At the first run's bytes it would give about 1.0.
 The peak with real edges and the burst of 300,000 requests a second were not repeated.
 
-## What stands in the way of twice the limit
+## What stood in the way of twice the limit after the second table
 
 | Part | From the limit | Measurement | Next step |
 |---|---|---|---|
@@ -115,5 +115,45 @@ The peak with real edges and the burst of 300,000 requests a second were not rep
 | A burst from idle | Does not recover | Above, at 300,000 requests a second | Close idle connections at the limit before refusing new ones |
 | Fill | 2.2 times | A third of the edges' samples zero new pages, and the tunnel takes another 0.5 of 2 cores | `cache.preallocate_memory` came later, and was not run here |
 | Publish | 1.4 to 1.9 times | The publisher hashes before it sends | Upload while hashing |
-| Peak | 2.2 times | Origins tag 2.2 to 3.1 bytes per delivered byte while reserves fill | A run of over 2 minutes reaches 8.7 ([release day](../docs/release-day.md)). 500,000 downloads at the full 10 Mbit/s were not run |
+| Peak | 2.2 times | Origins tag 2.2 to 3.1 bytes per delivered byte while reserves fill | A run of over 2 minutes reaches 8.7 ([release day](release-day.md#the-figures-of-release-040)) |
 | Start | 3 times | Edges wait 5 s for a membership without changes | Count it as settled once the regional members stop changing |
+
+## Third table: release 0.5.0
+
+[The manual](../docs/release-day.md) has the set-up and the answers to questions 5 to 9. The runs took 545 core-hours, on three clusters of 20 to 133 machines. The first two had Zen 4 and commit 26237184, and their origins lost up to 4.9 of 8 cores to other guests.
+Unlike above, the edges of one machine are in different regions, so regional fill crosses the network and clients outlive their region.
+
+Cores are the sums over all origins. *Tunnel* is the machines' network processes, which the origins' own figure excludes.
+
+| Run | Origins' cores | Tags | Relay | Control | Consensus, catalog, barriers | Tunnel; its busiest thread | Limit | From it | Next step |
+|---|---|---|---|---|---|---|---|---|---|
+| 300 idle edges | 0.45 | 0 | 0.04 | 0.32 | 0.07 | 1.2 | | | One stream per contact instead of polls |
+| The same, release 0.4.0 | 1.21 | 0 | 0.11 | 1.02 | 0.07 | 2.1 | | | |
+| Daily traffic | 1.03 | 0.18 | 0.32 | 0.34 | 0.15 | 2.1; 29% | 0.20: the tags, and 60 µs per handshake | 5 times | Without the idle fleet's 0.45 it would be 1.7 times nginx |
+| The same, release 0.4.0 | 2.23 | 0.19 | 0.61 | 1.17 | 0.23 | 3.4; 26% | | | |
+| Daily traffic and 20 publishes a second | 2.61 | 0.17 | 0.36 | 1.17 | 0.65 | 2.7; 44% | | | A publish costs 80 ms of CPU time on eight origins, half of it in control threads. Not profiled |
+| 300,000 requests a second, 8 origins | 14.2 | | 11.6 | 1.2 | 1.4 | 12.1; 92% | 10.2: one saturated Zen 3 worker's 95,000 requests or 7,100 handshakes a second | 1.4 times | Count packet work in an origin's utilization |
+| 16 origins | 17.5 | | 12.1 | 2.1 | 3.2 | 19.0; 91% | The same | 1.7 times | The same: edges filled 7 origins until their tunnels were full, and left 9 under 0.8 cores |
+| 32 origins, Zen 4 | 32.7 | | 19.4 | 4.7 | 8.0 | 35.7; 91% | The same | 3.2 times | Every origin applies each publish, and answers its region's barriers |
+| 500,000 downloads while reserves fill | 104 | 95.6 | 5.3 | 1.8 | 1.6 | 10.2; 55% | 55: each byte tagged once, at the threads' 11.2 GB per CPU-second | 1.9 times | The excess is the reserves: 1.7 bytes tagged for each one delivered |
+| 468,000 with full reserves | 62 | 56.8 | 4.0 | 0.8 | 0.2 | 7.4; 36% | 41: the shared HMAC kernels' 13.9 GB per CPU-second | 1.5 times | |
+| 1,000 cold edges, 8 origins, from second 15 | 7.5 | 1.6 | 0.8 | 3.9 | 1.1 | 6.3; 53% | | | Control is half, and its traffic (12 MB/s) equals that of the tags |
+| 32 origins, Zen 4 | 24.6 | 2.7 | 4.6 | 12.2 | 4.5 | 31.3; 67% | | | Every edge linked to every origin ([H300](bugs/h300-restart-with-slow-packet-processing.md)) |
+
+**Daily traffic is not slower than in the second table,** as far as these runs show. Its 1.17 times nginx came from a run that drew more large files, from a tree twice as large. Here both servers got the same sessions, and 30 GB instead of 48 share the same fixed costs.
+
+### Runs that the manual omits
+
+| Run | Result | Why it is omitted |
+|---|---|---|
+| 300,000 requests a second at once from idle: 16 origins, 48 edge machines, Zen 4 | The rate was sustained, but the backlog of the first 5 s never drained: p50 3.1 s, p99 18.6 s. 43,718 requests got 503 after a publish ([H460](bugs/h460-shared-bucket-read-is-charged-again.md)) | Some edge machines had 0.3 idle cores. Later runs have 99 machines and a ramp |
+| The same with `concentrate_load = false` | p50 4.7 s, p99 21 s | The same. Rotation did not help |
+| 1,000 cold edges, 32 origins that were still loading the image from the bucket | 8,207 requests got 503 in the first 35 s (`blob_unavailable`); package p99 29 s; publish p99 16 s | A load that should have warmed the origins ran into the test, because `tag-load` opened its 256 links in turn. It does show that a saturated bucket refuses cold content |
+| 500,000 downloads, first run | 619 GB/s on 78 cores, but 0.4% were refused each second to the end. The leader's death cut none. Publish p99 0.82 s | `tag-load` chooses both the link and the MAC by the client's index, so eight origins got only HMAC-SHA256 and were full, and the others used 3 cores. The rerun passes a list of 256 modes; the tool should choose the MAC independently |
+
+### Mistakes
+
+- The runs at a tenth of release day's size were sized by the earlier machines, whose two small origins gave 17 GB/s. These gave 8.7, so the outages hit saturated origins, which keep no reserves. That is no repeat of the 38 in 20,000; the outages of the run with 500,000 downloads are.
+- The cold run with 8 origins ended with 5 s of unpaced downloads, which the manual leaves out.
+- Two machines that missed a common start time kept the others idle for four minutes.
+- `tag-load` ends when a handshake fails, which a slow origin's timeout causes. A real client would retry.

@@ -8,3 +8,9 @@
 |---|---|---|---|
 | All edges serve after, s | 1 | 7 | 76 |
 | Those 20,000 packets would take, s | | 3 | 7 |
+
+**It still shows** at commit 26237184, with no region killed: half of the edge machines served 52 s after the restart and all after 55 s, and the first start took 64 s. The origins' machines lost 2.1 of 8 cores to other guests. Every edge that was sampled had links to all 32 origins.
+
+**One cause of the surplus links.** With a machine for each origin, idle edges went from 7 to 17 links in 20 s, and to 32 under light load. `Candidate::get_latency` adds the barrier latency that an origin announces on its link, and 0 for an origin that has never had one.
+So each origin whose distance a probe has just measured ranks before the linked ones, if their barriers take over about 12 ms; here they took 3 to 91 ms. The edge links to it, learns its barrier latency, and goes on to the next. Each such link may ask for padding: origins sent 2.9 GB of control traffic in a minute.
+This is from reading and the link counts, and no change was tried. An origin without a report could count with the least barrier latency of the others.

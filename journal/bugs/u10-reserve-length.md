@@ -10,4 +10,4 @@ same one, because they share sweeps of 1 MiB tasks: five at 61 MiB, and at 0.73 
 **U5: do needless `imbalance` moves shorten reserves?** 240 downloads at 200 kB/s ran through a rolling restart, with 464 and 477 moves,
 147 and 79 of them for imbalance. The shortest reserve was then 117 and 121 s, and 124 s without restarts. The edge keeps its tags in a move. The
 13,000 moves of the scale test would waste at most 3.8 GB of tags over all origins, each of which allows 32 GiB. The 9 old downloads of
-[release day](../release-day.md) remain unexplained; that load was not repeated.
+[release day](../release-day.md) remain unexplained, and a later run had more ([H461](h461-short-reserves-after-an-outage.md)).
