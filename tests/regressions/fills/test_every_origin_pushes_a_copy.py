@@ -19,6 +19,36 @@ from regressions.support.http_client import Connection, classify_response
 from regressions.support.traffic import UplinkMeter
 
 
+class KeepAliveClient:
+    """Repeats a request once if its connection ends without an answer, as docs/availability.md requires of clients.
+
+    On a busy machine an edge may leave an origin as slow or silent. Any other close is an error.
+    """
+
+    def __init__(self, cluster: Cluster, edge: dict, connection: Connection) -> None:
+        self.cluster, self.edge, self.connection, self.close_count = cluster, edge, connection, 0
+
+    async def get_response(self, path: str) -> tuple[int, dict[str, str], bytes]:
+        self.connection.send_request(path)
+        try:
+            status, headers = await self.connection.read_head()
+        except asyncio.IncompleteReadError as error:
+            if error.partial:
+                raise
+            self.close_count += 1
+            self.connection.close()
+            self.connection = await Connection.open(self.cluster, self.edge)
+            return await self.connection.get_response(path)
+        return status, headers, await self.connection.reader.readexactly(int(headers["content-length"]))
+
+    def check_close_count(self) -> None:
+        cause_count = self.cluster.sum_metrics(self.edge, "edge_(slow_origin_verdicts|failover_closes)_total")
+        require_condition(
+            self.close_count <= cause_count,
+            f"{self.edge['name']} closed {self.close_count} connections, but left an origin {cause_count:.0f} times",
+        )
+
+
 @pytest.mark.bug("B1", "--long")
 @pytest.mark.bug("B1")
 def test_every_origin_pushes_a_copy():
@@ -26,17 +56,20 @@ def test_every_origin_pushes_a_copy():
     total_size = sum(map(len, files.values()))
 
     async def measure_sent_bytes(cluster):
-        connections = [await Connection.open(cluster, edge) for edge in cluster.edges]
+        clients = [KeepAliveClient(cluster, edge, await Connection.open(cluster, edge)) for edge in cluster.edges]
         meters = list(map(UplinkMeter, cluster.origins))
         start_bytes = sum(meter.get_sent_bytes() for meter in meters)
         for path, content in files.items():
             if IS_CONTROL:
-                await connections[0].get_response(path)
+                await clients[0].get_response(path)
                 await asyncio.sleep(0.5)
-            responses = await asyncio.gather(*(connection.get_response(path) for connection in connections))
+            responses = await asyncio.gather(*(client.get_response(path) for client in clients))
             require_condition(
                 {classify_response(response, content) for response in responses} == {"ok"}, f"{path} is not served"
             )
+        for client in clients:
+            client.check_close_count()
+        print(f"{sum(client.close_count for client in clients)} requests were repeated")
         return sum(meter.get_sent_bytes() for meter in meters) - start_bytes
 
     with Cluster(origin_count=8, edge_count=30, region_count=3) as cluster:
