@@ -6,7 +6,7 @@
 use splitkey_catalog::{HeldPages, ReadError, catch_read_error};
 use splitkey_http::ListingBody;
 
-use super::{Context, Established, Transition};
+use super::{Context, Established, Lookup, Transition};
 use crate::admission::{CatalogReadPermit, Refusal};
 
 /// Prefetches without progress in between, after which the cache counts as too small for the work.
@@ -31,6 +31,8 @@ impl Prefetch {
 pub(super) struct CatalogReads {
     /// Until the worker takes it.
     pub pending: Option<Box<Prefetch>>,
+    /// Completed before the prefetch. During another lookup, the cache could evict the pages again (H560).
+    pub lookups: Box<[Lookup]>,
     prefetch_count: u8,
     has_failed: bool,
 }
@@ -67,6 +69,7 @@ impl Established {
     /// After a failure, the next attempt still succeeds if it does not need the unreadable page.
     pub fn complete_prefetch(&mut self, has_failed: bool, context: &mut Context) -> Transition {
         self.catalog_reads.has_failed = has_failed;
-        self.complete_lookup(&[], context)
+        let lookups = std::mem::take(&mut self.catalog_reads.lookups);
+        self.complete_lookup(&lookups, context)
     }
 }

@@ -33,6 +33,7 @@ pub(crate) struct LookupRequest {
 }
 
 /// The store's answer about one blob.
+#[derive(Clone)]
 pub(crate) struct Lookup {
     pub blob: BlobRef,
     pub is_present: bool,

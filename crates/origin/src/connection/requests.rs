@@ -152,6 +152,7 @@ impl Established {
                 Err(CacheMiss) => {
                     let input = &input[offset..covered_length];
                     let Err(refusal) = self.prefetch_responses(input, state, end, context) else {
+                        self.catalog_reads.lookups = lookups.into();
                         break;
                     };
                     match self.refuse_unless_deferred(request, refusal, 0, context) {
