@@ -187,7 +187,33 @@ CPU µs per request at light and medium load, one run each, the servers of a row
 
 ### Distance to the roofline
 
-Commit 1239a0eb in the run of [performance.md](../docs/performance.md#against-nginx); medians in CPU µs per request, at light and at heavy load. "Allowed" is nginx's figure divided by the target.
+Every row that commit 780c4d24 misses in [performance.md](../docs/performance.md#against-nginx). The first three columns are CPU µs per request, and "allowed" is nginx's median divided by the target.
+The others are percentages of a separate `perf` run at `--scale 0.5`, with symbols grouped by name. The floor is the measured time times the share of cryptography and copies, whose [kernels are near their limits](tagging-cost.md#the-kernels-against-their-roofline);
+an edge's includes the other kernel time, taken to be TCP. It is an estimate from two runs, and assumes no wake-up at all.
+
+| Row | Allowed | Measured | Floor | HMAC | Curves | Ciphers, other hashes | Copies | Wake-ups | Other kernel | Other user |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Origins, `packages`, light | 380 | 407 | 183 | 37 | 4 | 2 | 2 | 16 | 15 | 23 |
+| Origins, `images`, light | 608 | 713 | 392 | 51 | 4 | 0 | 0 | 11 | 9 | 21 |
+| Origins, `images`, heavy | 446 | 561 | 365 | 59 | 5 | 0 | 1 | 10 | 9 | 15 |
+| Origins, `images`, cold | 1082 | 1103 | 496 | 29 | 5 | 7 | 4 | 14 | 16 | 25 |
+| Origins, `small-files`, light | 144 | 352 | 70 | 4 | 11 | 3 | 2 | 24 | 23 | 33 |
+| Origins, `small-files`, heavy | 110 | 139 | 57 | 7 | 27 | 5 | 2 | 15 | 12 | 31 |
+| Origins, `long-tail`, light | 101 | 173 | 54 | 21 | 5 | 2 | 3 | 16 | 15 | 37 |
+| Origins, `long-tail`, heavy | 98 | 113 | 45 | 31 | 6 | 1 | 2 | 18 | 13 | 28 |
+| Origins, `long-tail`, cold | 190 | 214 | 88 | 21 | 5 | 8 | 7 | 14 | 17 | 28 |
+| Edges, `packages`, light | 401 | 406 | 268 | 0 | 0 | 21 | 14 | 22 | 31 | 12 |
+| Edges, `packages`, heavy | 378 | 352 | 268 | 0 | 0 | 27 | 20 | 16 | 29 | 7 |
+| Edges, `packages`, cold | 595 | 606 | 412 | 0 | 0 | 25 | 19 | 13 | 27 | 16 |
+| Edges, `images`, light | 760 | 832 | 591 | 0 | 0 | 26 | 15 | 19 | 30 | 10 |
+| Edges, `images`, heavy | 558 | 629 | 447 | 0 | 0 | 27 | 15 | 19 | 29 | 8 |
+| Edges, `images`, cold | 1082 | 1724 | 1069 | 0 | 0 | 22 | 14 | 20 | 28 | 16 |
+| Edges, `small-files`, light | 180 | 286 | 112 | 0 | 0 | 4 | 1 | 43 | 34 | 18 |
+| Edges, `long-tail`, cold | 190 | 306 | 162 | 0 | 0 | 18 | 11 | 19 | 26 | 24 |
+
+Only the floor of cold edges on `images` is about as high as what is allowed. Every other row could meet its target, but only with fewer wake-ups and less user code.
+
+The earlier [run of commit 1239a0eb](performance-history.md#daily-traffic-at-commit-1239a0eb), by thread; medians in CPU µs per request, at light and at heavy load. "Allowed" is nginx's figure divided by the target.
 Each column has its own medians, so the threads need not add up to the origins. The host was busy during `packages`, where nginx needed 21 and 34% more than in the [previous run](performance-history.md#daily-traffic-at-commit-5c3053e8), which had another seed.
 
 | Traffic | nginx | Allowed | All origins | Tag threads | Relay threads | Barrier, consensus and control threads |

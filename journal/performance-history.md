@@ -2,6 +2,16 @@
 
 [performance.md](../docs/performance.md) has the current figures and defines the workloads.
 
+## Further runs of commit 780c4d24
+
+On an idle Zen 3 guest. Release 0.4.0 ran at the same time on the other 16 CPUs, except for `unchanged`.
+
+| Run | 780c4d24 | 0.4.0 |
+|---|---|---|
+| `hot-image`, as in the manual: GB per origin CPU-second; tagged per delivered byte | 1.97 (1.58-2.75); 1.81 (1.24-2.30) | 2.58 (2.53-2.68); 1.22 (1.18-1.24) |
+| `bench-publish unchanged --files 500000`, the last two of five publishes. Not profiled | 1.00 and 0.95 s | 0.38 and 0.51 s |
+| `bench-fleet zipf --duration 30s`, with both fleets on one disk: origin share cold; warm | 10.5%, and 2 failed requests; 1.2% | 8.0%; 1.1% |
+
 ## Against the first working version
 
 Commit 0bbc685 and commit 06b2090b with the fix of B470, both with LTO, in three rounds on an idle Zen 3 guest: `bench-deployed TRAFFIC --scale 0.5 --dedicated --duration 3s --seed 5521 --splitkey OLD --splitkey NEW`.

@@ -167,3 +167,5 @@ on an idle Zen 3 guest. nginx took the same time beside both, within 1%, except 
 
 Only cold apt is slower, by 8% and 4%, with overlapping ranges; the cause was not isolated. With regions, cold apt is slower in the emulation than on separate machines for every system (nginx 5.7 s against 4.8),
 probably because the emulation limits every path to 400 Mbit/s and not only the client's.
+
+Commit 780c4d24, in the manual, repeated that: 6.38 s and 4.51 s. Its ratio to nginx with regions, 0.79, is above the 0.75 of separate machines; the other 18 ratios are lower than there, or at most 0.02 higher.
