@@ -101,3 +101,34 @@ Development builds on a busy machine, one run each. None found a bug.
 | H460 | Read only | A free read follows a paid one within 6 s |
 
 B5's changed case is as strict: its client now keeps every connection, so all count against the share.
+
+## Third test, of the last commits
+
+"Old" is commit 26237184. The machine was busy throughout.
+
+**Two cases that failed on a starved machine.** The development builds ran on four or eight cores beside busy loops.
+
+| Case | Runs | Old | New |
+|---|---|---|---|
+| B1 `--long`: runs in which a kept-alive connection closed; closes | Alternately, without loops | 0 of 2 | 0 of 2 |
+| | Alternately, with loops | 4 of 4; 14 | 4 of 4; 54 |
+| | Both at once, with loops | 9 of 13; 54 | 9 of 13; 81 |
+| B6: runs with a refusal | With CPU priority | 0 of 3 | 0 of 3 |
+| | Without it or loops | 1 of 2 | 1 of 2 |
+| | With loops | 3 of 3, and two without a verdict | 6 of 6 |
+
+So neither failure became more likely. The new build may close more connections, which would fit its earlier pings; 30 of its 81 followed one `no_quorum`. In most runs the closes equalled the verdicts of a slow origin, and
+`Connection: close` announced many. B1's client was wrong to take one for an error. Starved origins of both builds also sent up to 2.4 copies, against that case's limit of 1.5.
+B6 is unchanged: it needs enough CPU time to measure each client's rate as the burst arrives.
+
+| Change | Check | Result |
+|---|---|---|
+| Summary of the snapshot file | Read | `saved_manifests` pins the file's pages and their store, as before. A state can now be freed on the consensus thread, if a large publication ends during a save. In six publishes of a million paths, three with a slow `fsync`, that thread never ran for over 2 ms at once |
+| | Three origins with a cache of 64 KiB; publishes of 6,000 paths during kills, restarts and erased disks | No wrong answer in 36 rounds with 21 page collections, on a development build with H560's fix. In earlier runs, the final reads found H560, which the old build has too: pipelined requests hung with a cache of 256 KiB or less |
+| Election timeout and heartbeats | Read | openraft only counts a heartbeat that outlasts its interval, and still uses the reply. The transport ignores openraft's timeouts |
+| | 3 and 8 origins at 180 and 300 ms, and 5 at 240 ms; 15 s idle and 30 s of publishes; one run each, without jitter | No election and no failed request. A publish took 0.9 to 2.8 s, and 3.2 to 6.1 s after the leader's death. Old: 0.9 to 2.8 s, and 3.2 to 6.1 s |
+| H511 | Read only | Only a peer with an origin's certificate is exempt. Edges keep the limit of 20 |
+| B470 | Read only | It sends the same credit sooner, once for each connection |
+| H460 | Read only | A charge ends with its fetch, so each fetch is still paid once. A refused request records none |
+| The `lost-publish` mutation | Read; the patch applies; not run | As strict: the same ten entries under the same condition |
+| `tag_load`'s test | Read only | Its precondition is stricter, and its assertions are unchanged. It now tolerates 59 refusals of a takeover |
