@@ -91,16 +91,17 @@ Five planted defects were all reported, each in a run of 12 s:
 
 ## Findings
 
-No history had a wrong byte, a stale response or a lost write. Both new faults were found by reading.
+No history had a wrong byte, a stale response or a lost write. X510 and L540 were found by reading, and H511 in the logs.
 
 | Finding | Outcome |
 |---|---|
 | After a restore to disks, no takedown deletes the former objects of the bucket | [X510](bugs/x510-restore-forgets-bucket.md): `restore` and the manual now say so |
 | `backup --catalog-only` replaced a catalog that a full backup would have kept | Fixed as L540 |
+| Twenty cancelled reads closed the connection between two origins | [H511](bugs/h511-cancelled-reads-close-connection.md), fixed. Nobody else has reviewed the fix |
 | The upgrade's first step took a backup that the next scheduled run converts, after which 0.4.0 cannot restore it | The step names a directory of its own |
-| 13 requests got `no_quorum` during healthy restarts of four origins in regions, at a load average of about 250 (seed 111, commit 26237184) | [H402](bugs/h402-starved-restart-refusals.md), which had been seen only with five or more |
+| 13 requests got `no_quorum` during healthy restarts of four origins in regions, at a load average of about 250 (seed 111, commit 26237184) | [H402](bugs/h402-starved-restart-refusals.md), which had been seen only with five or more. That seed was not repeated after its fix; the final run has such restarts only in its other combinations |
 | With a publisher's credential, `rules`, `block`, `store move` and `edges` retry for 20 s, and their message starts with "no origin has a quorum" | Left: its end names the role |
-| `store.deletion_delay` follows the wall clocks of a majority, unlike the other durations | Read, not run |
+| `store.deletion_delay` follows the wall clocks of a majority, unlike the other durations | Read, not run; the manual now says so |
 
 An upgrade of three origins with 2 million paths and 440 generations, under the workload, failed none of 21,005 requests. Each origin's `restart` took 10 to 15 s
 at a load average of about 230, and its memory grew from 0.8 to 1.1 GiB. No larger catalog was upgraded.
@@ -108,9 +109,29 @@ at a load average of about 230, and its memory grew from 0.8 to 1.1 GiB. No larg
 Reading covered the bucket's collection and moves, backup and restore, the migration to format 7, change lists, `export --update`, rollback, small publishes, claims,
 regional barriers for open changes, rules, blocks and join tokens. It did not cover the page store, the blob index, the edge or the cryptography.
 
+## Runs before the final one
+
+Other work had a higher priority, and the load average was 100 to 500. No run had a wrong or stale response.
+
+| Commit | Run | Result |
+|---|---|---|
+| 26237184 | `scripts/test-schedules`: `origins-first`; `faults` and `edges-first` with regions | No violation in 703,306, 438,997 and 731,978 responses |
+| | `faults` without regions | No violation in 407,799 responses. But after the restore, one download of the comparison got 503, at a load average of about 490. Its reason was not recorded; see H511 |
+| | Five `faults` runs, three upgrades, `direct-upgrades`, `change-lists`, two of `archives`, `controls`, and the suite with an upgrade in regions | Passed, or failed by mistakes of the check |
+| f26d6d74, development build | `origins-first` | Six connections or responses were cut, and a `restart` was refused after an origin had not answered for 5 s, at a load average of up to 490 |
+| | Three `faults` runs, one of `archives`, the suite with a small catalog cache | Passed, except that in one the hostile edge applied only six of its eight faults |
+| 57bbffdb | `edges-first` with regions | Two requests got `no_quorum` while every origin still ran 0.4.0, with round trips of 380 ms on loopback |
+| | `origins-first` with regions, `archives` with a bucket, `controls` | Passed |
+| | `faults` with a bucket in regions | Did not start: SeaweedFS did not answer within 1.5 s |
+
+The other runs of those three attempts were stopped for lack of memory or CPU time. The final run had the priority of the other work, and other seeds.
+Its `splitkey-faulty-edge` was a development build of f26d6d74.
+
 ## Mistakes in the check
 
 - The hostile edge states its own address for every client, so it evaded blocks, as the manual says it can. That client now uses the honest edges.
 - `enroll` contacts no origin, so it could not show that a revocation had survived; `status` does.
 - The workload's small files make `status` warn of the origins' share. The check ignores that warning, and measures the share with a file of 4 MiB.
-- A first full run was stopped when the machine ran out of memory.
+- It waited for `/ready` of an origin whose clock it had set 40 days back, before the certificates' validity. It now waits before the step.
+- It stopped the hostile edge after a fixed number of faults, and now waits until that has applied each kind.
+- With an image of 140 MiB, an upgrade took 7 GB of memory. It now has 40 MiB, and lowers `tagging.min_takeover_size` to match.
