@@ -228,7 +228,7 @@ Each column has its own medians, so the threads need not add up to the origins. 
 - **At light load** the threads that serve no request use 16 to 41% of what is allowed. That includes one publish in each phase of 4 s.
 - **Cold edges** are furthest from their target. Their fill and relay threads take 153 and 157 µs on `long-tail`, against nginx's 210 in all, and 1,664 and 1,088 on `images`, against 1,605.
 - **Part of the gain on large files is drift between runs.** On heavy `packages` and `images`, 0.4.0's origin ratios also rose from the previous run, by 14 and 7%. Against 0.4.0 in the same run, origins gain 1.38 and 1.20 times there; before, 1.27 and 1.05.
-- **At full size** the ratio on `packages` is 0.97x to 1.17x, and the origins are 5.6 times from their limit. The idle fleet takes 15.8 of their 42.8 CPU-seconds ([where the time goes](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit)).
+- **At full size** the ratio on `packages` is 0.97x to 1.17x, and the origins are 5.6 times from their limit. The idle fleet takes 15.8 of their 42.8 CPU-seconds ([where the time goes](where-the-time-goes.md#what-stood-in-the-way-of-twice-the-limit-after-the-second-table)).
 
 ### The regression of release 0.4.0
 
