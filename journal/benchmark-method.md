@@ -212,6 +212,7 @@ an edge's includes the other kernel time, taken to be TCP. It is an estimate fro
 | Edges, `long-tail`, cold | 190 | 306 | 162 | 0 | 0 | 18 | 11 | 19 | 26 | 24 |
 
 Only the floor of cold edges on `images` is about as high as what is allowed. Every other row could meet its target, but only with fewer wake-ups and less user code.
+Edges on heavy `packages` miss by the median of the rounds' ratios, which the manual uses, and not by the ratio of these medians.
 
 The earlier [run of commit 1239a0eb](performance-history.md#daily-traffic-at-commit-1239a0eb), by thread; medians in CPU µs per request, at light and at heavy load. "Allowed" is nginx's figure divided by the target.
 Each column has its own medians, so the threads need not add up to the origins. The host was busy during `packages`, where nginx needed 21 and 34% more than in the [previous run](performance-history.md#daily-traffic-at-commit-5c3053e8), which had another seed.

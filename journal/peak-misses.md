@@ -1,6 +1,6 @@
 # The peak misses, repeated on one machine
 
-[Release day](release-day.md#the-figures-of-release-040) and [the wide area](../docs/wide-area.md#at-300-edges) had three misses, whose runs predate their fixes. `experiments/peak-misses/measure.py` repeats each at the size that one machine allows.
+[Release day](release-day.md#the-figures-of-release-040) and [the wide area](wide-area-benchmark.md#at-300-edges) had three misses, whose runs predate their fixes. `experiments/peak-misses/measure.py` repeats each at the size that one machine allows.
 These are single runs of commit 26237184 with link-time optimization, on 32 cores and loopback. Other work kept the load average at 150 to 370, and the runs had CPU priority over it. The generator checked every byte, and found none wrong.
 
 ## Outages

@@ -9,8 +9,10 @@ On an idle Zen 3 guest. Release 0.4.0 ran at the same time on the other 16 CPUs,
 | Run | 780c4d24 | 0.4.0 |
 |---|---|---|
 | `hot-image`, as in the manual: GB per origin CPU-second; tagged per delivered byte | 1.97 (1.58-2.75); 1.81 (1.24-2.30) | 2.58 (2.53-2.68); 1.22 (1.18-1.24) |
+| The same with `--warmup 170s`, one run. So the excess ends, but its cause was not traced | 2.91; 1.21 | 2.65; 1.20 |
 | `bench-publish unchanged --files 500000`, the last two of five publishes. Not profiled | 1.00 and 0.95 s | 0.38 and 0.51 s |
 | `bench-fleet zipf --duration 30s`, with both fleets on one disk: origin share cold; warm | 10.5%, and 2 failed requests; 1.2% | 8.0%; 1.1% |
+| The same, each alone | 4.1%; 0.38% | 3.9%; 0.40% |
 
 ## Against the first working version
 

@@ -169,3 +169,21 @@ Only cold apt is slower, by 8% and 4%, with overlapping ranges; the cause was no
 probably because the emulation limits every path to 400 Mbit/s and not only the client's.
 
 Commit 780c4d24, in the manual, repeated that: 6.38 s and 4.51 s. Its ratio to nginx with regions, 0.79, is above the 0.75 of separate machines; the other 18 ratios are lower than there, or at most 0.02 higher.
+
+## At 300 edges
+
+`python3 scripts/scale run cold-tail` with `republish` beside it, on separate machines at the much earlier commit ecc0806: 8 origins at 4 sites, and 300 empty edges in 30 regions. Four regions are next to origins, 16 are 20 ms from them, and 10 are 95 or 120 ms away.
+For 40 s, clients request 300 packages a second (Zipf, 1,000 packages), beside 2,000 image downloads at 10 Mbit/s and a publish every 10 s.
+
+Each origin, and each region with its clients, had 8 virtual cores (Zen 4, MTU 60,000). Edges had one worker, 1 GiB of memory tier, no huge pages, and prefaulted memory.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Packages under 1 MB: p50, p99, ms | 65, 583 | 68, 1,885 | 61, 912 |
+| p99.9; target 1.5 s | 1.19 s | **8.48 s** | **3.66 s** |
+| Over 1.5 s, of about 10,750; on the worst machine | 5; 2 | 131; 119 | 69; 69 |
+| Longest stall of an image download | 5.1 s | 10.4 s | 13.0 s |
+| Origin fill, for a corpus of 5.5 GB | 5.8 GB | 5.8 GB | 5.7 GB |
+| Origin share, at under 20 downloads per byte | 6.1% | 6.4% | 6.0% |
+
+**Two of three runs miss the target.** In both, one region's machine needed about four times the CPU time that it had in the first. A region that lacks CPU delays its own clients, and image downloads elsewhere.
