@@ -91,15 +91,16 @@ Five planted defects were all reported, each in a run of 12 s:
 
 ## Findings
 
-No history had a wrong byte, a stale response or a lost write. X510 and L540 were found by reading, and H511 in the logs.
+One random change list left stale content (W512). No other record had a wrong byte, a stale response or a lost write. X510 and L540 were found by reading, and H511 in the logs.
 
 | Finding | Outcome |
 |---|---|
+| A list of several rsync runs misses the other hard links of a changed file whose listed link is gone | [W512](bugs/w512-removed-link-hides-change.md), open |
 | After a restore to disks, no takedown deletes the former objects of the bucket | [X510](bugs/x510-restore-forgets-bucket.md): `restore` and the manual now say so |
 | `backup --catalog-only` replaced a catalog that a full backup would have kept | Fixed as L540 |
 | Twenty cancelled reads closed the connection between two origins | [H511](bugs/h511-cancelled-reads-close-connection.md), fixed. Nobody else has reviewed the fix |
 | The upgrade's first step took a backup that the next scheduled run converts, after which 0.4.0 cannot restore it | The step names a directory of its own |
-| 13 requests got `no_quorum` during healthy restarts of four origins in regions, at a load average of about 250 (seed 111, commit 26237184) | [H402](bugs/h402-starved-restart-refusals.md), which had been seen only with five or more. That seed was not repeated after its fix; the final run has such restarts only in its other combinations |
+| 13 requests got `no_quorum` during healthy restarts of four origins in regions, at a load average of about 250 (seed 111, commit 26237184) | [H402](bugs/h402-starved-restart-refusals.md), which had been seen only with five or more. On 44326c6a the same arguments had no violation, but at a load average of about 100 and with a higher priority |
 | With a publisher's credential, `rules`, `block`, `store move` and `edges` retry for 20 s, and their message starts with "no origin has a quorum" | Left: its end names the role |
 | `store.deletion_delay` follows the wall clocks of a majority, unlike the other durations | Read, not run; the manual now says so |
 
