@@ -1,6 +1,6 @@
 # W512: a list of several rsync runs can miss a change of a hard-linked file
 
-- **Found by:** an independent test (a model): step 68 of `change-lists` with seed 614, the only failure in 1,000 random lists. Release 0.4.0 has no such lists.
+- **Found by:** an independent test (a model): step 68 of `change-lists` with seed 614, the only failure in 800 random lists. Release 0.4.0 has no such lists.
 - **Symptom:** one rsync run changes a file's mode, or rewrites it with `--inplace`, and lists one of its hard links. A later run deletes or replaces that link before the list is published.
   The publish exits with 0, and the other links keep their earlier content, or stay public although they are private. A full publish corrects them.
 - **Cause:** `implied_paths.rs` finds the other links by the inode of the listed path, which no longer has it.
