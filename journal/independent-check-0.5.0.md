@@ -95,7 +95,7 @@ One random change list left stale content (W512). No other record had a wrong by
 
 | Finding | Outcome |
 |---|---|
-| A list of several rsync runs misses the other hard links of a changed file whose listed link is gone | [W512](bugs/w512-removed-link-hides-change.md), open |
+| A list of several rsync runs misses the other hard links of a changed file whose listed link is gone | [W512](bugs/w512-removed-link-hides-change.md), fixed |
 | After a restore to disks, no takedown deletes the former objects of the bucket | [X510](bugs/x510-restore-forgets-bucket.md): `restore` and the manual now say so |
 | `backup --catalog-only` replaced a catalog that a full backup would have kept | Fixed as L540 |
 | Twenty cancelled reads closed the connection between two origins | [H511](bugs/h511-cancelled-reads-close-connection.md), fixed. Nobody else has reviewed the fix |

@@ -4,6 +4,7 @@
 - **Symptom:** one rsync run changes a file's mode, or rewrites it with `--inplace`, and lists one of its hard links. A later run deletes or replaces that link before the list is published.
   The publish exits with 0, and the other links keep their earlier content, or stay public although they are private. A full publish corrects them.
 - **Cause:** `implied_paths.rs` finds the other links by the inode of the listed path, which no longer has it.
-- **Open:** it was found after the last build of the release. A fix: if an updated file is listed again as deleted or replaced, compare every file of the source.
+- **Fix:** if an updated file is listed again as deleted or replaced, every file of the source is compared.
   Selecting only files with several links is not enough, because one link may remain.
+- **Cost:** a list that has one index in two runs takes as long as a full publish, because it does not say whether rsync wrote in place. Refusing it would stop the job until an operator came.
 - **Test:** `scripts/test-regressions W512`.

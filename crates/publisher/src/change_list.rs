@@ -44,6 +44,8 @@ pub struct ChangeList {
     pub(super) directories_with_new_mode: BTreeSet<CatalogPath>,
     /// The part of `written` that existed before rsync changed its content or its permissions.
     pub(super) updated_files: BTreeSet<CatalogPath>,
+    /// Whether a later transfer has written one of `updated_files` again.
+    has_rewritten_file: bool,
     /// For each directory, the names that are in `written` or lead to one of its paths.
     names: BTreeMap<CatalogPath, BTreeSet<Box<[u8]>>>,
 }
@@ -132,6 +134,7 @@ impl ChangeList {
                 let path = remove_link_target(&item[4], &item[2] == b"L", &item[1] == b"h")?;
                 let path = self.parse_path(&decode_escapes(path))?;
                 let (is_new, has_new_mode) = (item[3].contains(&b'+'), item[3].contains(&b'p'));
+                self.has_rewritten_file |= &item[1] != b"." && self.updated_files.contains(&path);
                 match (&item[1], &item[2]) {
                     (b".", b"d") if has_new_mode => {
                         self.directories_with_new_mode.insert(path.clone())
@@ -204,6 +207,11 @@ impl ChangeList {
         self.written.contains(path) || self.names.contains_key(path)
     }
 
+    /// Tells whether a path of `updated_files` may no longer have the inode that was updated.
+    pub(super) fn has_unknown_inode(&self) -> bool {
+        self.has_rewritten_file || self.updated_files.iter().any(|path| self.is_removed(path))
+    }
+
     pub(super) fn is_removed(&self, path: &CatalogPath) -> bool {
         self.removed.contains(path)
             || (path.iter_ancestors()).any(|parent| self.removed.contains(&parent))
@@ -259,6 +267,25 @@ mod tests {
                 "/p/new\\nline\\\\#012"
             ]
         );
+    }
+
+    #[test]
+    fn inode_is_unknown_after_an_updated_file_is_replaced_or_removed() {
+        for (later_line, expected) in [
+            (">f.st...... d/b", false),
+            ("*deleting   d/b", false),
+            (".f..t...... d/a", false),
+            (">f.st...... d/a", true),
+            ("hf......... d/a => c", true),
+            ("cL+++++++++ d/a -> c", true),
+            ("*deleting   d/a", true),
+            ("*deleting   d/", true),
+        ] {
+            let mut list = create_list();
+            let output = format!(".f...p..... d/a\n{later_line}\n");
+            list.add_itemized_changes(output.as_bytes()).unwrap();
+            assert_eq!(list.has_unknown_inode(), expected, "{later_line}");
+        }
     }
 
     #[test]

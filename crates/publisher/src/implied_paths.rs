@@ -36,8 +36,12 @@ impl Planner<'_> {
             }
         }
         let files = completed.find_files_with_unlisted_links(root);
-        if !files.is_empty() {
-            let is_link = |metadata: &Metadata| files.contains(&get_file_id(metadata));
+        // Any file can be the last link of an unknown inode.
+        let has_unknown_inode = list.has_unknown_inode();
+        if has_unknown_inode || !files.is_empty() {
+            let is_link = |metadata: &Metadata| {
+                metadata.is_file() && (has_unknown_inode || files.contains(&get_file_id(metadata)))
+            };
             (completed.add_descendants(root, &list.prefix, is_link))
                 .map_err(PublishError::Local)?;
         }
