@@ -7,4 +7,6 @@
 - **Fix:** if an updated file is listed again as deleted or replaced, every file of the source is compared.
   Selecting only files with several links is not enough, because one link may remain.
 - **Cost:** a list that has one index in two runs takes as long as a full publish, because it does not say whether rsync wrote in place. Refusing it would stop the job until an operator came.
+- **Second test** (a model): 864 random lists of several runs matched a full publish; 5 of 227 differed before the fix. It found that the added files overrode `--remove-from`, so they now leave out removed paths.
+  Such a publish also fails, visibly, at a changed immutable file that is not listed, or at an overlong path in an excluded directory.
 - **Test:** `scripts/test-regressions W512`.

@@ -74,8 +74,8 @@ impl ChangeList {
         unlisted_counts.into_keys().collect()
     }
 
-    /// Omits what is absent or unreadable: the scan skips such a directory if it is private or
-    /// excluded, and otherwise fails if it is listed.
+    /// Omits what the list removes, and what is absent or unreadable: the scan skips such a directory
+    /// if it is private or excluded, and otherwise fails if it is listed.
     fn add_descendants(
         &mut self,
         root: &Path,
@@ -92,7 +92,10 @@ impl ChangeList {
             match result.and_then(|entry| Ok((entry.path().symlink_metadata()?, entry))) {
                 Ok((metadata, entry)) if is_selected(&metadata) => {
                     let relative_path = entry.path().strip_prefix(root)?.as_os_str();
-                    self.insert_written_path(self.prefix.join(relative_path.as_bytes())?);
+                    let path = self.prefix.join(relative_path.as_bytes())?;
+                    if !self.is_removed(&path) {
+                        self.insert_written_path(path);
+                    }
                 }
                 Ok(_) => {}
                 Err(error) => match error.kind() {

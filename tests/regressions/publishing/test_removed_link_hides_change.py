@@ -36,3 +36,16 @@ def test_removed_link_hides_change(cluster, tmp_path):
     run_checked(cluster, "publish", source, "--itemized-from", changes)
     status, _, body = get_response(cluster, "/b" if listed_name == "a" else "/a")
     assert status == 404 if is_private else body == b"new content"
+
+
+@pytest.mark.bug("W512", "--remove-from")
+def test_full_comparison_keeps_listed_removal(cluster, tmp_path):
+    source, changes, removals = tmp_path / "source", tmp_path / "changes", tmp_path / "removals"
+    write_files(source, {"index": b"old", "withdrawn": b"content"})
+    run_checked(cluster, "publish", source)
+    write_files(source, {"index": b"new content"})
+    changes.write_text(">f.st...... index\n" * (1 if IS_CONTROL else 2))
+    removals.write_text("withdrawn\n")
+    run_checked(cluster, "publish", source, "--itemized-from", changes, "--remove-from", removals)
+    assert get_response(cluster, "/index")[2] == b"new content"
+    assert get_response(cluster, "/withdrawn")[0] == 404
