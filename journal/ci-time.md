@@ -59,6 +59,17 @@ run, so the failure looked random.
 - CI builds without line tables (`CARGO_PROFILE_DEV_DEBUG=0`). A panic still names its line.
 - A prefix on each line of output hid the runners' closing lines from tools, so each check's output is now printed whole when it ends.
 
+## Cases that fail on a busy machine
+
+Two runs before release 0.5.0 shared the machine with benchmarks of a higher priority. Each failed other cases than the other.
+
+| Case | Failure | Finding |
+|---|---|---|
+| `B1 --long` | A kept-alive connection was closed | The case's client now repeats the request. Under starvation, origins can still exceed its limit of copies |
+| `B6` | 493 downloads got `tag_work` | 26237184 fails alike under load; both builds pass with CPU priority |
+| `X16 --origins 3` | The replaced process had exited early | Not traced. A starved process looks silent, so its download may have moved |
+| `H121 2048` | apt had five of ten packages at the timeout | Not traced. 10 of 10 further runs of that build passed, on a nearly idle machine |
+
 ## Not done
 
 - `[profile.dev.package."*"]` also optimizes procedural macros, and `syn` and each large derive crate took about 60 s on the busy machine. `build-override`

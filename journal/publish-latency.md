@@ -79,9 +79,10 @@ Three pairs of runs, 1 and 20 archives side by side, all on a shared machine. Th
 |---|---|---|---|---|---|
 | 26237184 | 4.30 s, 4.56 s | 0.72 to 1.33 s | 1.64, 2.57 | 18 and 58 requests | Another test used up the machine's memory |
 | 0f779252 | 2.00 s, 2.11 s | 0.73 to 0.81 s | 1.38, 1.39 | None | A test with 1,032 nodes ran at the same priority |
+| ba8e48fe | 0.82 s, 0.82 s | 0.72 to 0.93 s; 1.35 s in the worst | 1.50, 1.49 | None | Builds and tests ran beside nine tenths, at a lower priority |
 
 No response was stale, no publish failed, and each rollback to the first minute worked. Both runs of a pair stalled in the same tenth, which was another one in each pair, so the stalls are not tied to the number of commits.
-In the second pair's other tenths, other paths' p99 was 1.02 to 1.19 times that without publishes. Neither pair meets the targets as a whole, and an idle run is still owed. The roofline of a publish is the 740 ms above.
+In the second pair's other tenths, other paths' p99 was 1.02 to 1.19 times that without publishes. Only the third pair meets the publishes' target as a whole. Its other paths' p99 followed the machine's load, from 3.6 to 11.7 ms, and no run had an idle machine. The roofline of a publish is the 740 ms above.
 
 ## For days
 
