@@ -124,3 +124,6 @@ in the origins' second run, which was at about 35% of the first's capacity.
 
 Two attempts at 30 minutes with 400 to 500 requests a second are void, because the fleet was not healthy: work with a hundred times its CPU share starved it. With pinned nodes, at load averages of 80 to 620, there were 153 verdicts
 on five origins, and all four edges were found slow. Unpinned, at 40 to 1,160, p99 was 60 to 104 s, the origins lost their quorum, and there were 92 verdicts, beside 111 of the build before these fixes.
+
+A third attempt, with CPU priority for its last 20 minutes and at load averages of 6 to 190, ejected nobody. Five origins with two edges, and one origin with four edges and DNS, each served 400 requests a second for 30 minutes
+without a verdict, a finding or a failed request. That is far below 70% of capacity.
