@@ -1,0 +1,54 @@
+"""BAK-4, BAK-5: `restore` says that an intact backup is damaged if the origin's user cannot read `pages-N/`.
+
+`backup` runs as root and `restore` as the origin's user, so the operator grants that user read access. The next scheduled
+`backup` sets `pages-N/` back to mode 0700.
+Expected: the restore works, or names the path that it cannot read. Got: `"catalog" is damaged`, with the advice to
+replace it from the running site, which no longer exists.
+--control grants the access after the last backup.
+"""
+
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from regressions.support.case import IS_CONTROL, log_line
+from regressions.support.cluster import BINARY
+from regressions.support.commands import run_checked
+
+USER_ID = 7400
+
+
+def grant_read_access(directory):
+    subprocess.run(["chgrp", "-R", str(USER_ID), directory], check=True)
+    subprocess.run(["chmod", "-R", "g+rX", directory], check=True)
+
+
+@pytest.mark.bug("B639", xfail=True)
+def test_restore_calls_unreadable_backup_damaged(cluster):
+    with tempfile.TemporaryDirectory() as root_name:
+        root = Path(root_name)
+        root.chmod(0o755)
+        backup_directory, config_directory = root / "backup", root / "origin"
+        run_checked(cluster, "backup", backup_directory)
+        grant_read_access(backup_directory)
+        run_checked(cluster, "backup", backup_directory)
+        if IS_CONTROL:
+            grant_read_access(backup_directory)
+        run_checked(cluster, "enroll", cluster.origins[0]["name"], "--role", "origin", "--output", config_directory)
+        config = config_directory / "origin.toml"
+        config.write_text(config.read_text().replace('"/var/', f'"{config_directory}/'))
+        subprocess.run(["chown", "-R", f"{USER_ID}:{USER_ID}", config_directory], check=True)
+        result = subprocess.run(
+            [shutil.copy(BINARY, root), "restore", "--replace-site", "--config", config, backup_directory],
+            user=USER_ID,
+            group=USER_ID,
+            extra_groups=[],
+            check=False,
+            capture_output=True,
+            text=True,
+        )
+    log_line(result.returncode, result.stderr)
+    assert "damaged" not in result.stderr, f"`restore` exited with {result.returncode}: {result.stderr.strip()}"
