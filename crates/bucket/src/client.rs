@@ -1,7 +1,6 @@
 //! Requests to the bucket.
 
 use std::{
-    collections::BTreeMap,
     ops::Range,
     sync::{Arc, LazyLock},
     time::{Duration, Instant},
@@ -12,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{
     GetOptions, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3, path::Path,
 };
-use splitkey_catalog::state::{BlobLocation, Namespace, ObjectName, StoredObject};
+use splitkey_catalog::state::{BlobLocation, ObjectName, StoredObject};
 use splitkey_store::{Segment, VerifiedSegment};
 use tokio::{runtime::Runtime, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -30,7 +29,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// Less than the time after which a bucket counts as failing, so that a slow one stays so.
 const MARKER_TIMEOUT: Duration = Duration::from_millis(1500);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(50);
-const LIST_TIMEOUT: Duration = Duration::from_mins(30);
 
 /// TLS, signatures and verification take whole cores, which the control threads must not wait for.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -62,10 +60,7 @@ impl From<object_store::Error> for BucketError {
     }
 }
 
-type Result<T> = std::result::Result<T, BucketError>;
-
-/// The size of each part in one epoch of one namespace, by its nonce and index.
-pub type Listing = BTreeMap<(u64, u64), u64>;
+pub(crate) type Result<T> = std::result::Result<T, BucketError>;
 
 #[derive(Clone)]
 pub struct Bucket(Arc<BucketState>);
@@ -90,6 +85,10 @@ impl Bucket {
         &self.0.url
     }
 
+    pub(crate) fn get_client(&self) -> &AmazonS3 {
+        &self.0.client
+    }
+
     /// Tells whether no read has been answered for a few seconds.
     pub fn is_failing(&self) -> bool {
         self.0.health.is_failing(Instant::now())
@@ -106,7 +105,10 @@ impl Bucket {
     }
 
     /// Dropping the result cancels the operation.
-    async fn run_operation<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub(crate) async fn run_operation<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
         &self,
         name: &'static str,
         time_limit: Duration,
@@ -237,36 +239,6 @@ impl Bucket {
         (futures::stream::iter(Vec::from_iter(requests))
             .buffered(HEAD_CONCURRENCY)
             .try_collect())
-        .await
-    }
-
-    /// Omits the keys that this program does not write.
-    pub async fn list_epoch(&self, namespace: Namespace, epoch: u32) -> Result<Listing> {
-        let directory = self.0.url.format_epoch_prefix(namespace, epoch);
-        self.run_operation("list", LIST_TIMEOUT, async move |bucket| {
-            let (mut keys, mut listing) = (bucket.0.client.list(Some(&directory)), Listing::new());
-            while let Some(metadata) = keys.try_next().await? {
-                let part =
-                    (bucket.0.url).parse_part_key(namespace, epoch, metadata.location.as_ref());
-                listing.extend(part.map(|part| (part, metadata.size)));
-            }
-            Ok(listing)
-        })
-        .await
-    }
-
-    /// Deletes these parts, 1,000 with each request. S3 reports an absent one as deleted, so status 404
-    /// means that the request has not reached the bucket.
-    pub async fn delete_parts(&self, parts: Vec<(ObjectName, u64)>) -> Result<()> {
-        let paths = parts
-            .into_iter()
-            .map(|(object, index)| Ok(self.0.url.format_part_key(object, index)));
-        let paths = futures::stream::iter(Vec::from_iter(paths)).boxed();
-        self.run_operation("delete", LIST_TIMEOUT, async move |bucket| {
-            let results = bucket.0.client.delete_stream(paths);
-            (results.try_for_each(async |_| Ok(())).await)
-                .map_err(|error| BucketError::Unavailable(error.to_string()))
-        })
         .await
     }
 

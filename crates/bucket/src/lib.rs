@@ -5,11 +5,13 @@
 
 mod access;
 mod client;
+mod collection;
 mod health;
 mod keys;
 pub mod layout;
 mod metrics;
 
 pub use access::{BucketAccess, BucketUrl};
-pub use client::{Bucket, BucketError, Listing};
+pub use client::{Bucket, BucketError};
+pub use collection::Listing;
 pub use metrics::register_metrics;
