@@ -145,8 +145,8 @@ def check_direct_upgrade(site: Site, history: History, minor_version: int) -> No
 
 
 def wait_for_newest_format(site: Site) -> None:
-    markers = [Path(origin["data_directory"], "catalog/FORMAT-splitkey-catalog-7") for origin in site.origins]
-    assert wait_until(lambda: all(map(Path.exists, markers)), 120), "the catalog has not reached format 7"
+    markers = [Path(origin["data_directory"], "catalog/FORMAT-splitkey-catalog-8") for origin in site.origins]
+    assert wait_until(lambda: all(map(Path.exists, markers)), 120), "the catalog has not reached format 8"
 
 
 def start_downloads(site: Site, image: bytes) -> list[SlowDownload]:

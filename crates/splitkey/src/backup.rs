@@ -11,18 +11,18 @@ use std::{
 use anyhow::{Context, Result, bail};
 use splitkey_catalog::{
     CatalogState, LogHistory, catch_async_read_error, catch_read_error,
-    state::{CatalogPath, Tree},
+    state::{CatalogPath, FormatVersion, Tree},
 };
 use splitkey_pages::Export;
 use splitkey_store::{BlobRef, BlobStore, check_format_version};
 
 use crate::{
-    backup_pages::{BackupPages, MANIFEST_TAG},
+    backup_pages::{BackupPages, get_manifest_tag},
     files::{SECRET_MODE, write_file_durably},
 };
 
-/// Holds `BLAKE3 hash of the rest ‖ time:u64 ‖ catalog snapshot ‖ log history`. In catalog format 7,
-/// [`MANIFEST_TAG`] and a reference to a page store replace the snapshot.
+/// Holds `BLAKE3 hash of the rest ‖ time:u64 ‖ catalog snapshot ‖ log history`. From catalog format 7,
+/// [`get_manifest_tag`] and a reference to a page store replace the snapshot.
 pub const CATALOG_FILE: &str = "catalog";
 /// Followed by a generation, it names a replaced catalog whose content stays in the backup.
 const PRESERVED_CATALOG_PREFIX: &str = "catalog.generation-";
@@ -104,7 +104,10 @@ impl BackupDirectory {
             .and_then(|(_, rest)| rest.split_first_chunk())
             .ok_or_else(|| DamagedCatalog(path.into()))?;
         let describe_failure = || format!("cannot read {path:?}");
-        let (state, store_number) = match snapshot.strip_prefix(MANIFEST_TAG) {
+        let manifest = [FormatVersion::SEVENTH, FormatVersion::EIGHTH]
+            .into_iter()
+            .find_map(|version| snapshot.strip_prefix(&*get_manifest_tag(version)));
+        let (state, store_number) = match manifest {
             Some(rest) => {
                 snapshot = rest;
                 let result = self.pages.read_state(&mut snapshot);
@@ -174,7 +177,7 @@ impl BackupDirectory {
         bytes.extend(catalog.time.to_be_bytes());
         match catalog.state.to_stored_state() {
             Some(stored) => {
-                bytes.extend(MANIFEST_TAG);
+                bytes.extend(get_manifest_tag(catalog.state.get_format_version()));
                 (self.pages.write_state(&stored, &mut bytes))
                     .context("cannot save the catalog's pages")?
             }

@@ -14,13 +14,18 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use splitkey_catalog::{CatalogState, state::StoredState};
+use splitkey_catalog::{
+    CatalogState,
+    state::{FormatVersion, StoredState},
+};
 use splitkey_pages::{PageStore, SavedManifest, format_store_name, list_stores};
 use splitkey_store::create_private_directory;
 
 const CACHE_SIZE: usize = 128 << 20;
-/// Takes the place of a whole snapshot's format version.
-pub const MANIFEST_TAG: &[u8; 8] = b"manifes7";
+/// Returns what takes the place of a whole snapshot's format version, from catalog format 7.
+pub fn get_manifest_tag(version: FormatVersion) -> Vec<u8> {
+    format!("manifes{version}").into()
+}
 
 /// What a catalog file has instead of the pages.
 #[derive(Serialize, Deserialize)]

@@ -445,7 +445,7 @@ fn data_directories_of_the_fourth_release_open_whole() -> Result<()> {
     let read_file = |name: &str| fs::read_to_string(cluster.state_directory.join(name));
     let marker = cluster.origins[0]
         .data_directory
-        .join("catalog/FORMAT-splitkey-catalog-7");
+        .join("catalog/FORMAT-splitkey-catalog-8");
     wait_until("the format is raised", || marker.exists())?;
     assert_fixture_content_is_served(&cluster)?;
     let mut client = cluster.connect(0, Mode::Sha256)?;

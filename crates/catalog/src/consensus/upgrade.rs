@@ -80,12 +80,13 @@ impl Node {
                 error => result = result.and(error),
             }
         }
-        result?;
-        let applied = self.storage.state.get_applied();
-        if applied.catalog.get_cluster_identity().is_none() {
+        let catalog = &self.storage.state.get_applied().catalog;
+        if catalog.get_format_version() >= FormatVersion::SEVENTH
+            && catalog.get_cluster_identity().is_none()
+        {
             self.update_identity(Ok).await?;
         }
-        Ok(())
+        result
     }
 
     /// As the leader, raises the format as soon as possible, so that an origin that fails later

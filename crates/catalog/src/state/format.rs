@@ -23,9 +23,11 @@ impl FormatVersion {
     pub const FIFTH: Self = Self(5);
     /// The format of release 0.4.0.
     pub const SIXTH: Self = Self(6);
+    /// The format of release 0.5.0.
     pub const SEVENTH: Self = Self(7);
+    pub const EIGHTH: Self = Self(8);
     /// The newest format that this build reads and writes.
-    pub const LATEST: Self = Self::SEVENTH;
+    pub const LATEST: Self = Self::EIGHTH;
 
     pub(crate) fn iter_known() -> impl DoubleEndedIterator<Item = Self> {
         (Self::FIRST.0..=Self::LATEST.0).map(Self)

@@ -58,7 +58,7 @@ use migration::{EarlierFormat, FrozenState};
 pub use path::{CatalogPath, Escaped, InvalidPath, MAX_PATH_LENGTH};
 use publication::Publication;
 pub use quota::Quota;
-use records::Records;
+use records::{EighthRecords, Records};
 pub use records::{
     ExtensionCommand,
     bucket::{
@@ -103,6 +103,8 @@ pub struct CatalogState {
     counter: Counter,
     publications: Arc<BTreeMap<PublicationId, Arc<Publication>>>,
     records: Records,
+    /// `None` until the log raises the format to 8.
+    eighth_records: Option<EighthRecords>,
     /// Set until the log raises the format to 7. The other fields are then only a view of it.
     earlier_format: Option<EarlierFormat>,
 }
@@ -178,6 +180,9 @@ impl CatalogState {
             ControlFlow::Break(outcome) => return outcome,
             ControlFlow::Continue(command) => command,
         };
+        if self.eighth_records.is_none() && command.get_format_version() >= FormatVersion::EIGHTH {
+            self.eighth_records = Some(EighthRecords::default());
+        }
         match command {
             Command::Begin { id, time } => {
                 return self.begin_publication(id, time, Provenance::for_whole_site(), None);

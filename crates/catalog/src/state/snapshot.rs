@@ -1,25 +1,36 @@
-//! Snapshots. In format 7, a state is one serde value, whose [paged maps](splitkey_pages) are stored apart
+//! Snapshots. From format 7, a state is one serde value, whose [paged maps](splitkey_pages) are stored apart
 //! from the rest.
 
 use std::{
     collections::BTreeMap,
+    fmt,
     io::{self, Read, Write},
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use splitkey_pages::{Export, PageStore, catch_read_error};
 
 use super::{
-    Archives, CatalogState, Counter, FormatVersion, FrozenState, History, Publication,
-    PublicationId, Records, Site, Tree,
+    Archives, CatalogState, Counter, EighthRecords, FormatVersion, FrozenState, History,
+    Publication, PublicationId, Records, Site, Tree,
     batches::{describe_invalid_data, read_integer},
 };
 
-/// All of a state in format 7 but its drafts.
-#[derive(Clone, Serialize, Deserialize)]
+/// Precedes a [`StoredState`] in format 8. The number is no generation, and the bytes begin no
+/// [`StoredFields`], so a reader of format 7 fails instead of ignoring the records that it does not know.
+const EIGHTH_PREFIX: (u64, [u8; 2]) = (u64::MAX, [0, u8::MAX]);
+
+/// All of a state in format 7 or 8 but its drafts.
+#[derive(Clone)]
 pub struct StoredState {
     generation: u64,
+    fields: StoredFields,
+    eighth_records: Option<EighthRecords>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct StoredFields {
     site: Arc<Site>,
     archives: Archives,
     history: Arc<History>,
@@ -28,6 +39,50 @@ pub struct StoredState {
     publications: Arc<BTreeMap<PublicationId, Arc<Publication>>>,
     base_trees: BTreeMap<PublicationId, Tree>,
     records: Records,
+}
+
+impl Serialize for StoredState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (generation, fields) = (self.generation, &self.fields);
+        match &self.eighth_records {
+            None => (generation, fields).serialize(serializer),
+            Some(records) => (EIGHTH_PREFIX, generation, fields, records).serialize(serializer),
+        }
+    }
+}
+
+struct StoredStateVisitor;
+
+impl<'de> de::Visitor<'de> for StoredStateVisitor {
+    type Value = StoredState;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a catalog state in format 7 or 8")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut values: A) -> Result<StoredState, A::Error> {
+        let create_error = || de::Error::invalid_length(0, &self);
+        let first_number = values.next_element()?.ok_or_else(create_error)?;
+        let (generation, fields, eighth_records) = if first_number == EIGHTH_PREFIX.0 {
+            let (_, generation, fields, records): ([u8; 2], _, _, _) =
+                values.next_element()?.ok_or_else(create_error)?;
+            (generation, fields, Some(records))
+        } else {
+            let fields = values.next_element()?.ok_or_else(create_error)?;
+            (first_number, fields, None)
+        };
+        Ok(StoredState {
+            generation,
+            fields,
+            eighth_records,
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for StoredState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, StoredStateVisitor)
+    }
 }
 
 impl CatalogState {
@@ -46,11 +101,11 @@ impl CatalogState {
             counter,
             publications,
             records,
+            eighth_records,
             earlier_format: _,
         } = self.clone();
         let base_trees = self.iter_base_trees().map(|(id, tree)| (id, tree.clone()));
-        StoredState {
-            generation,
+        let fields = StoredFields {
             site,
             archives,
             history,
@@ -59,23 +114,30 @@ impl CatalogState {
             publications,
             base_trees: base_trees.collect(),
             records,
+        };
+        StoredState {
+            generation,
+            fields,
+            eighth_records,
         }
     }
 
     /// Reads the pages that the open publications change. Blocks.
     pub fn from_stored_state(stored: StoredState) -> io::Result<Self> {
+        let fields = stored.fields;
         let mut state = Self {
             generation: stored.generation,
-            site: stored.site,
-            archives: stored.archives,
-            history: stored.history,
-            expiry_version: stored.expiry_version,
-            counter: stored.counter,
-            publications: stored.publications,
-            records: stored.records,
+            eighth_records: stored.eighth_records,
+            site: fields.site,
+            archives: fields.archives,
+            history: fields.history,
+            expiry_version: fields.expiry_version,
+            counter: fields.counter,
+            publications: fields.publications,
+            records: fields.records,
             earlier_format: None,
         };
-        catch_read_error(|| state.rebuild_drafts(stored.base_trees))?;
+        catch_read_error(|| state.rebuild_drafts(fields.base_trees))?;
         Ok(state)
     }
 
@@ -85,7 +147,7 @@ impl CatalogState {
             Some(earlier) => return earlier.state.write_snapshot(output),
             None => self.extract_stored_state(),
         };
-        output.write_all(&FormatVersion::LATEST.0.to_le_bytes())?;
+        output.write_all(&self.get_format_version().0.to_le_bytes())?;
         Export::new(stored)?.write_stream(&mut output)?;
         output.flush()
     }
@@ -95,7 +157,7 @@ impl CatalogState {
         Self::read_any_format(input, PageStore::read_stream)
     }
 
-    /// Like [`Self::write_snapshot`], but in format 7 it writes only the pages that `requests` names. Blocks.
+    /// Like [`Self::write_snapshot`], but from format 7 it writes only the pages that `requests` names. Blocks.
     pub fn serve_snapshot<Requests: Read>(
         &self,
         open_requests: impl FnOnce() -> io::Result<Requests>,
@@ -104,7 +166,7 @@ impl CatalogState {
         let Some(stored) = self.to_stored_state() else {
             return self.write_snapshot(output);
         };
-        output.write_all(&FormatVersion::LATEST.0.to_le_bytes())?;
+        output.write_all(&self.get_format_version().0.to_le_bytes())?;
         output.flush()?;
         Export::new(stored)?.serve_stream(open_requests()?, output)
     }
@@ -128,12 +190,26 @@ impl CatalogState {
                 FrozenState::read_snapshot(version, input)?.into(),
             ));
         }
-        if version != FormatVersion::LATEST {
+        if !(FormatVersion::SEVENTH..=FormatVersion::LATEST).contains(&version) {
             return Err(describe_invalid_data(format_args!(
                 "format version {version} is unknown; this build reads up to version {}",
                 FormatVersion::LATEST
             )));
         }
         Self::from_stored_state(read_stored_state(input)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reader_of_seventh_format_rejects_eighth() {
+        let mut stream = Vec::new();
+        let export = Export::new(CatalogState::new().extract_stored_state()).unwrap();
+        export.write_stream(&mut stream).unwrap();
+        assert!(PageStore::read_stream::<StoredState>(&*stream).is_ok());
+        assert!(PageStore::read_stream::<(u64, StoredFields)>(&*stream).is_err());
     }
 }

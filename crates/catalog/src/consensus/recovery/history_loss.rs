@@ -23,8 +23,8 @@ use crate::{
 pub(super) struct EpochRecord {
     /// The Unix time of a loss of history, if there is one.
     loss_time: Option<u64>,
-    /// Whether every participant supports the latest catalog format, and the log is to get it.
-    raises_format: bool,
+    /// The catalog format that the log is to get. It is at least 7, and every participant supports it.
+    raised_format: Option<FormatVersion>,
     /// Whether this is the first start after a `restore`.
     is_restored: bool,
 }
@@ -40,9 +40,8 @@ impl EpochRecord {
             self.loss_time
                 .map(|time| Command::RecordHistoryLoss { time }),
         );
-        commands
-            .extend((self.raises_format).then_some(Command::RaiseFormat(FormatVersion::LATEST)));
-        let derived = derive_identity(history).filter(|_| self.raises_format);
+        commands.extend(self.raised_format.map(Command::RaiseFormat));
+        let derived = derive_identity(history).filter(|_| self.raised_format.is_some());
         let identity = match (stored.or(derived), self.loss_time) {
             // A `restore` of release 0.4.0 has stored no identity, and stated no purpose.
             (Some(identity), Some(time))
@@ -76,15 +75,22 @@ impl Node {
         Ok(times[times.len() / 2])
     }
 
-    /// Tells whether all `running_origins` support the latest format. Fails if the format would stay
+    /// Returns the newest format from 7 that all `running_origins` support. Fails if the format would stay
     /// below the fourth, in which the next commit takes the number of a lost generation.
-    async fn can_raise_format(&self, running_origins: Vec<&Endpoint>) -> anyhow::Result<bool> {
-        match self
-            .check_format_support(running_origins, FormatVersion::LATEST)
-            .await
-        {
-            Ok(()) => Ok(true),
-            Err(_) if self.storage.get_format_version() >= FormatVersion::FOURTH => Ok(false),
+    async fn find_common_format(
+        &self,
+        running_origins: Vec<&Endpoint>,
+    ) -> anyhow::Result<Option<FormatVersion>> {
+        let check_support = async |version| {
+            let origins = running_origins.iter().copied();
+            (self.check_format_support(origins, version).await).map(|()| Some(version))
+        };
+        if let Ok(version) = check_support(FormatVersion::LATEST).await {
+            return Ok(version);
+        }
+        match check_support(FormatVersion::SEVENTH).await {
+            Ok(version) => Ok(version),
+            Err(_) if self.storage.get_format_version() >= FormatVersion::FOURTH => Ok(None),
             Err(error) => {
                 Err(error.context("a forced recovery needs this release on every running origin"))
             }
@@ -113,8 +119,8 @@ impl Node {
         }
         if record.loss_time.is_some() || is_bootstrap {
             let participants = plan.participants.iter().map(|name| &endpoints[name]);
-            record.raises_format = match self.can_raise_format(participants.collect()).await {
-                Err(_) if is_bootstrap => false,
+            record.raised_format = match self.find_common_format(participants.collect()).await {
+                Err(_) if is_bootstrap => None,
                 result => result?,
             };
         }
@@ -139,8 +145,11 @@ impl Node {
         let running_origins = (survey.endpoints.values())
             .filter(|origin| survey.reports.contains_key(&origin.name))
             .collect();
-        if version < FormatVersion::LATEST && self.can_raise_format(running_origins).await? {
-            version = FormatVersion::LATEST;
+        if version < FormatVersion::LATEST
+            && let Some(common) = self.find_common_format(running_origins).await?
+            && version < common
+        {
+            version = common;
             let proposal = Proposal::new(&Command::RaiseFormat(version), None);
             let outcome = self.call_leader(LeaderRequest::Propose(proposal)).await?;
             outcome.context("the catalog format was not raised")??;

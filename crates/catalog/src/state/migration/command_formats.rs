@@ -1,6 +1,9 @@
-//! The format that each command needs. A variant that no arm names needs format 7.
+//! The format that each command needs. A variant that no arm names needs format 8.
 
-use crate::state::{Change, Command, Expiry, ExtensionCommand, FormatVersion, ReadGroupCommand};
+use crate::state::{
+    BucketCommand, Change, ClaimCommand, Command, Expiry, ExtensionCommand, FormatVersion,
+    OpenChangeCommand, ReadGroupCommand, RosterCommand,
+};
 
 impl Change {
     pub(super) fn get_format_version(&self) -> FormatVersion {
@@ -11,8 +14,12 @@ impl Change {
             }
             Self::SetHeld(..) => FormatVersion::THIRD,
             Self::MarkPrivate(_) | Self::MarkUncompared(_) => FormatVersion::FIFTH,
+            Self::MarkCompared(_)
+            | Self::NameArchive(_)
+            | Self::SetArchive(..)
+            | Self::MarkConditional(_) => FormatVersion::SEVENTH,
             #[allow(unreachable_patterns, reason = "later variants need no arm here")]
-            _ => FormatVersion::SEVENTH,
+            _ => FormatVersion::EIGHTH,
         }
     }
 }
@@ -40,8 +47,12 @@ impl Command {
                 FormatVersion::SECOND
             }
             Self::Extension(command) => command.get_format_version(),
+            Self::ExpireHistory(_) | Self::AdvanceTime(_) | Self::ReleaseDate(_) => {
+                FormatVersion::SEVENTH
+            }
+            Self::Timed(_, command) => command.get_format_version().max(FormatVersion::SEVENTH),
             #[allow(unreachable_patterns, reason = "later variants need no arm here")]
-            _ => FormatVersion::SEVENTH,
+            _ => FormatVersion::EIGHTH,
         }
     }
 }
@@ -66,8 +77,39 @@ impl ExtensionCommand {
             }
             Self::RecordStoredBlobs { .. } => FormatVersion::FIFTH,
             Self::RecordRepeatedUploads(_) => FormatVersion::SIXTH,
+            Self::SetClusterIdentity(_)
+            | Self::SetClientRules(_)
+            | Self::ChangeBlocks(_)
+            | Self::Roster(
+                RosterCommand::RecordConnections(_)
+                | RosterCommand::SetDrained(..)
+                | RosterCommand::SetWeight(..)
+                | RosterCommand::Invite(..)
+                | RosterCommand::Claim { .. },
+            )
+            | Self::Bucket(
+                BucketCommand::SetPhase { .. }
+                | BucketCommand::RecordObjects(_)
+                | BucketCommand::AdvanceEpoch { .. }
+                | BucketCommand::CloseEpochs { .. }
+                | BucketCommand::ReleaseBlobs { .. }
+                | BucketCommand::ForgetObjects(_)
+                | BucketCommand::SetDamaged { .. }
+                | BucketCommand::ResumeCollection(_),
+            )
+            | Self::OpenChanges(OpenChangeCommand::Prepare(_) | OpenChangeCommand::Abort(_))
+            | Self::Claim(ClaimCommand::Renew { .. } | ClaimCommand::Release(_)) => {
+                FormatVersion::SEVENTH
+            }
+            Self::OpenChanges(OpenChangeCommand::Commit(_, command))
+            | Self::UnlessAborted(_, command) => {
+                command.get_format_version().max(FormatVersion::SEVENTH)
+            }
+            Self::BeginStaged(commands) => (commands.iter())
+                .map(Command::get_format_version)
+                .fold(FormatVersion::SEVENTH, Ord::max),
             #[allow(unreachable_patterns, reason = "later variants need no arm here")]
-            _ => FormatVersion::SEVENTH,
+            _ => FormatVersion::EIGHTH,
         }
     }
 }

@@ -44,6 +44,7 @@ impl CatalogState {
             publications: Arc::new(publications.collect()),
             counter,
             records: frozen.convert_records(),
+            eighth_records: None,
             earlier_format: Some(earlier),
         }
     }

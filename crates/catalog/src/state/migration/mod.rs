@@ -41,13 +41,16 @@ impl CatalogState {
     pub fn new() -> Self {
         let mut state = Self::default();
         state.migrate_to_live_format();
+        state.eighth_records = Some(Default::default());
         state
     }
 
     pub fn get_format_version(&self) -> FormatVersion {
-        (self.earlier_format.as_ref()).map_or(FormatVersion::LATEST, |earlier| {
-            earlier.state.format_version
-        })
+        match (&self.earlier_format, &self.eighth_records) {
+            (Some(earlier), _) => earlier.state.format_version,
+            (None, None) => FormatVersion::SEVENTH,
+            (None, Some(_)) => FormatVersion::EIGHTH,
+        }
     }
 
     /// Applies `command` in the frozen state machine, or returns it for the live one.

@@ -1,7 +1,7 @@
 //! Replicated state beside the tree, and the commands that change it.
 //!
 //! Each subject has a file here with its types and an `impl CatalogState` that reads and changes
-//! them, a field in [`Records`], and variants at the end of [`ExtensionCommand`]. The snapshot and
+//! them, a field in [`EighthRecords`], and variants at the end of [`ExtensionCommand`]. The snapshot and
 //! the upgrade gate then cover it. A field has its default value in a migrated catalog.
 
 mod aborted_publications;
@@ -41,7 +41,7 @@ use super::{
     ReadGroups, SettingsUpdate,
 };
 
-/// Each field must be cheap to clone.
+/// The records of catalog format 7, whose encoding is fixed. Each field is cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Records {
     // The cluster.
@@ -80,6 +80,10 @@ pub(super) struct Records {
     /// By author.
     pub history_usage: Arc<BTreeMap<String, HistoryUsage>>,
 }
+
+/// The records that catalog format 8 adds. Each field must be cheap to clone.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct EighthRecords {}
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,6 +7,9 @@ use super::*;
 
 /// What `earlier_formats_apply_commands_as_release_0_4_0_does` computes with that release.
 const EXPECTED_HASH: &str = "dcaada1eaa4ecb6429291998907ea2d989aeddc411e73549ad7f4714aa03c8fa";
+/// What `seventh_format_applies_commands_as_release_0_5_0_does` computes with that release.
+const EXPECTED_SEVENTH_HASH: &str =
+    "08b41dcf2b69d0b7c06875cfa0c0891af198c8562833fbd0e0c3e50c984038e8";
 
 const PREFIXES: [&str; 9] = ["", "a", "b", "a/a", "a/b", "b/a", "b/b", "c/a/a", "c/b/a"];
 
@@ -28,7 +31,7 @@ fn generate_change(random: &mut Random, state: &CatalogState, id: PublicationId)
             return Change::Put(path, Content::File(blob).into());
         }
     };
-    if state.get_format_version() == FormatVersion::SEVENTH && random.random_bool(0.15) {
+    if state.get_format_version() >= FormatVersion::SEVENTH && random.random_bool(0.15) {
         return match random.random_range(0..4) {
             0 => Change::MarkCompared(path),
             1 => Change::NameArchive(path),
@@ -231,16 +234,19 @@ fn random_snapshots_change_no_outcome_and_no_state() {
     }
 }
 
-/// Origins of both releases apply one log during an upgrade, and send each other snapshots.
-#[test]
-fn earlier_formats_apply_commands_as_release_0_4_0_does() {
+/// Returns a hash of random commands, their outcomes and the snapshots, in catalogs that begin at
+/// `get_first_format(seed)` and reach at most `max_format`.
+fn hash_transcripts(
+    get_first_format: fn(u64) -> FormatVersion,
+    max_format: FormatVersion,
+) -> String {
     let mut hash = hash_content("").hash;
     for seed in 0..600 {
         let (mut random, mut state) = (Random::seed_from_u64(seed), CatalogState::default());
-        (state.apply(Command::RaiseFormat(FormatVersion(1 + seed % 6)))).unwrap();
+        (state.apply(Command::RaiseFormat(get_first_format(seed)))).unwrap();
         let mut transcript = hash.0.to_vec();
         for step in 0..120 {
-            let command = generate_command(&mut random, &state, FormatVersion::SIXTH);
+            let command = generate_command(&mut random, &state, max_format);
             transcript.extend(postcard::to_vec(&command).unwrap());
             transcript.extend(postcard::to_vec(&state.apply(command)).unwrap());
             if step % 10 == 9 {
@@ -251,7 +257,20 @@ fn earlier_formats_apply_commands_as_release_0_4_0_does() {
         }
         hash = BlobRef::from_content(&transcript).hash;
     }
-    assert_eq!(hash.to_string(), EXPECTED_HASH);
+    hash.to_string()
+}
+
+/// Origins of both releases apply one log during an upgrade, and send each other snapshots.
+#[test]
+fn earlier_formats_apply_commands_as_release_0_4_0_does() {
+    let hash = hash_transcripts(|seed| FormatVersion(1 + seed % 6), FormatVersion::SIXTH);
+    assert_eq!(hash, EXPECTED_HASH);
+}
+
+#[test]
+fn seventh_format_applies_commands_as_release_0_5_0_does() {
+    let hash = hash_transcripts(|_| FormatVersion::SEVENTH, FormatVersion::SEVENTH);
+    assert_eq!(hash, EXPECTED_SEVENTH_HASH);
 }
 
 /// An expected failure: format 3 must apply commands and write snapshots as release 0.3.0 does.

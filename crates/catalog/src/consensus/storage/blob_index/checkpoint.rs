@@ -78,7 +78,7 @@ impl BlobIndex {
         let bytes = FrameReader::new(File::open(self.directory.join(FILE_NAME))?).read_frame()?;
         let checkpoint = decode_message::<Checkpoint>(&bytes)?;
         let store = self.pages.select_store(checkpoint.store_number);
-        if checkpoint.format_version != FormatVersion::LATEST
+        if checkpoint.format_version != FormatVersion::SEVENTH
             || !catalog_store.contains_value(&checkpoint.trees)?
             || !store.contains_value(&checkpoint.counts)?
         {
@@ -164,7 +164,7 @@ impl BlobIndex {
         if let Some(catalog_store) = catalog_store {
             let trees = catalog_store.save_value(&saved.trees)?;
             let bytes = encode_message(&Checkpoint {
-                format_version: FormatVersion::LATEST,
+                format_version: FormatVersion::SEVENTH,
                 trees: trees.manifest.clone(),
                 store_number: number,
                 counts: counts.manifest.clone(),
