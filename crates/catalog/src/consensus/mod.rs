@@ -66,7 +66,7 @@ pub use self::{
     read_groups::PreparedCommit,
     restart_check::fetch_awaited_origins,
     restore::{RestorePurpose, restore_catalog},
-    storage::{BlobIndex, ReleasedBlobs, RetainedBlobs},
+    storage::{BlobIndex, ReleasedBlobs, RestoreDirectory, RetainedBlobs},
     types::LogHistory,
     view::{ClusterView, OriginMember},
 };

@@ -12,7 +12,7 @@ use splitkey_link::{ClusterId, ClusterIdentity, Endpoint};
 use super::{
     identity::create_identity_command,
     position::SharedPosition,
-    storage::{Applied, DiskCondition, Progress, Storage},
+    storage::{Applied, DiskCondition, Progress, RestoreDirectory, Storage},
     types::{
         LeaderId, LogId, Member, Membership, StoredMembership, TERMS_PER_EPOCH, generate_node_id,
     },
@@ -27,7 +27,7 @@ pub enum RestorePurpose {
     Rehearse,
 }
 
-/// Starts a new log in the empty `directory`, with `state` as its snapshot. All `origins` are
+/// Starts a new log in the [unused](RestoreDirectory::check_unused) `directory`, with `state` as its snapshot. All `origins` are
 /// members, but `voter` alone has the blobs, so the others get their votes as they catch up. `time`
 /// is a Unix time after the end of the lost cluster. Returns the cluster's ID.
 pub async fn restore_catalog(
@@ -76,7 +76,8 @@ pub async fn restore_catalog(
     let catalog = Arc::new(state);
     let snapshot = Arc::new(Applied::from_snapshot(progress, catalog)).into_snapshot();
 
-    let storage = Storage::open(directory, SharedPosition::default(), 0)?;
+    let directory = RestoreDirectory::open(directory)?;
+    let storage = Storage::open(&directory.get_staging_path(), SharedPosition::default(), 0)?;
     storage.load();
     storage.log.update_metadata(|metadata| {
         metadata.epoch = 1;
@@ -94,5 +95,6 @@ pub async fn restore_catalog(
         error = storage.wait_for_write_error() => return Err(error),
     }
     storage.close();
+    directory.commit()?;
     Ok(identity.id)
 }

@@ -118,8 +118,9 @@ impl CatalogState {
             self.get_history(),
             Rejection::GenerationNotRetained(generation),
         );
+        // No commit has the number 0. An export of that empty tree would delete every file of its directory.
         let is_known = history.generations.get(&number).is_some()
-            || ((history.first_exact_number..self.generation).contains(&number)
+            || ((history.first_exact_number.max(1)..self.generation).contains(&number)
                 && !self.is_skipped_generation(number));
         if !is_known {
             return Err(expired);

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use splitkey_admin_api::{pack, publishing::get_unix_time};
 use splitkey_catalog::{
-    CatalogState, Command, Resolution, RestorePurpose, restore_catalog,
+    CatalogState, Command, Resolution, RestoreDirectory, RestorePurpose, restore_catalog,
     state::{CatalogPath, Change, FormatVersion, Provenance, PublicationId, StorePhase},
 };
 use splitkey_link::{Endpoint, Role, validate_name};
@@ -29,6 +29,9 @@ use crate::{
     config::load_config,
     renewal::load_credentials,
 };
+
+/// Seconds by which a sole origin's clock may precede the time of the backup.
+const MAX_CLOCK_LAG: u64 = 300;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("purpose").required(true))]
@@ -62,6 +65,9 @@ pub struct Arguments {
     /// Use the content that is still in the site's bucket, as for a backup that has only the catalog
     #[arg(long)]
     use_bucket: bool,
+    /// Proceed although this sole origin's clock is earlier than the time of the backup
+    #[arg(long)]
+    trust_clock: bool,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -81,10 +87,7 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         "key `origins`: no entry has the name {name:?}"
     );
     let catalog_directory = config.data_directory.join("catalog");
-    ensure!(
-        !fs::exists(&catalog_directory)?,
-        "{catalog_directory:?} exists; stop all origins and move their catalog directories away"
-    );
+    RestoreDirectory::check_unused(&catalog_directory)?;
     if let Ok(metadata) = fs::metadata(&config.data_directory) {
         // The origin could not open the files of another user.
         let probe = tempfile::tempfile_in(&config.data_directory)
@@ -104,6 +107,17 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
     } = backup
         .read_verified_catalog()?
         .with_context(describe_absence)?;
+    // Several origins date the loss again by their median clock.
+    ensure!(
+        get_unix_time().saturating_add(MAX_CLOCK_LAG) >= time
+            || config.origins.len() > 1
+            || arguments.rehearsal
+            || arguments.trust_clock,
+        "this machine's clock shows {}, but the backup is from {}. With a slow clock, clients would \
+         keep the lost versions of files; set the clock, or pass --trust-clock if it is right",
+        format_unix_time(get_unix_time()),
+        format_unix_time(time)
+    );
     let generation = state.generation();
     // In an earlier format, the next commit would take the number of a lost generation.
     state.apply(Command::RaiseFormat(FormatVersion::LATEST))?;
@@ -164,11 +178,6 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         damaged.len()
     );
     state.clear_request_order();
-    // An interrupted run must leave no catalog directory.
-    let temporary_directory = catalog_directory.with_extension("tmp");
-    if fs::exists(&temporary_directory)? {
-        fs::remove_dir_all(&temporary_directory)?;
-    }
     let (purpose, consequence) = match arguments.rehearsal {
         true => (
             RestorePurpose::Rehearse,
@@ -180,7 +189,7 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         ),
     };
     let cluster_id = restore_catalog(
-        &temporary_directory,
+        &catalog_directory,
         state,
         &config.origins,
         &name,
@@ -188,15 +197,11 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         purpose,
     )
     .await?;
-    create_private_directory(&temporary_directory)
-        .and_then(|()| fs::rename(&temporary_directory, &catalog_directory))
-        .and_then(|()| fs::File::open(&config.data_directory)?.sync_all())
-        .with_context(|| format!("cannot create {catalog_directory:?}"))?;
     print_outcome!(
         "Restored generation {generation} to {name}, and verified {} distinct files.\n\
          The backup cannot know of changes after {}: repeat later publishes, removals, takedowns, \
          revocations and changes of settings.\n\
-         Now start {name}, and every other origin without a catalog directory, as cluster {cluster_id}.\n\
+         Now start {name}, and every other origin without a catalog, as cluster {cluster_id}.\n\
          {consequence}",
         blobs.len() - damaged.len(),
         format_unix_time(time)

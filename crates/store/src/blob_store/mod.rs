@@ -18,7 +18,10 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
-use rustix::io::Errno;
+use rustix::{
+    fs::{StatVfsMountFlags, fstatvfs},
+    io::Errno,
+};
 use tokio::sync::{Notify, broadcast};
 
 use self::commit::sync_paths;
@@ -126,7 +129,14 @@ impl BlobStore {
         (directories.iter()).try_for_each(|path| create_directory_if_writable(path).map(drop))?;
         directories.retain(|path| !matches!(path.try_exists(), Ok(false)));
         // The previous process may have died between a rename and the sync of its directory.
-        sync_paths(&directories)?;
+        match sync_paths(&directories) {
+            // An image such as SquashFS or ISO 9660 has no `fsync`.
+            Err(error)
+                if Errno::from_io_error(&error) == Some(Errno::INVAL)
+                    && (fstatvfs(&store.0.directory_file)?.f_flag)
+                        .contains(StatVfsMountFlags::RDONLY) => {}
+            result => result?,
+        }
         Ok(store)
     }
 

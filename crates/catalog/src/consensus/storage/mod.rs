@@ -7,6 +7,7 @@ mod log_file;
 mod log_store;
 mod log_writer;
 mod page_stores;
+mod restore_directory;
 mod snapshot_file;
 mod state_machine;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use self::{
     blob_index::{BlobIndex, ReleasedBlobs, RetainedBlobs},
     log_file::DiskCondition,
     log_store::LogStore,
+    restore_directory::RestoreDirectory,
     snapshot_file::{SnapshotContent, read_snapshot, write_snapshot},
     state_machine::{Applied, Progress, StateMachine, StateStore},
 };
