@@ -9,7 +9,8 @@ use std::{
 
 use tempfile::TempPath;
 
-/// A temporary file in the directory of its destination. Dropping it removes the file.
+/// A temporary file in the directory of its destination. Dropping it removes the file. A signal can
+/// leave it behind, so `splitkey publish` skips its name: `.splitkey-` and six letters or digits.
 pub struct PendingFile {
     temporary_path: TempPath,
     path: PathBuf,

@@ -38,9 +38,7 @@ const RANGE_SIZE: u64 = 4 << 20;
 /// For one request with its retries, or one page of a listing.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Of the two listings. The library takes any reply without a continuation token for the last page, even a
-/// truncated one or an error document. Listings with different pages cannot both end at the same such point.
-const PAGE_LENGTHS: [usize; 2] = [1000, 999];
+const MAX_PAGE_LENGTH: usize = 1000;
 
 /// A directory's names, each with its object's version, or `None` for a subdirectory.
 type DirectoryListing = HashMap<Box<[u8]>, Option<FileVersion>>;
@@ -59,7 +57,7 @@ pub struct BucketSource {
 }
 
 /// The `ETag` stands for the inode number and the status change time. It changes with every write
-/// of other content, so a hash can be cached at once.
+/// of other content, so a hash can be cached at once. Without an `ETag`, it never can.
 fn convert_to_version(object: &ObjectMeta) -> FileVersion {
     let tag = object
         .e_tag
@@ -74,7 +72,10 @@ fn convert_to_version(object: &ObjectMeta) -> FileVersion {
         size: object.size,
         // A response to GET or HEAD has no fraction of a second.
         modified: [object.last_modified.timestamp(), 0],
-        status_changed: [0, i64::from_le_bytes(words[1])],
+        status_changed: [
+            if tag.is_empty() { i64::MAX } else { 0 },
+            i64::from_le_bytes(words[1]),
+        ],
     }
 }
 
@@ -173,13 +174,14 @@ impl BucketSource {
         limit_duration(request).await
     }
 
-    /// Visits every object, or those that `change_list` writes.
+    /// Visits every object, or those that `change_list` writes. Returns the length of the longest page.
     async fn visit_objects(
         &self,
         change_list: Option<&ChangeList>,
         page_length: usize,
         mut visit: impl FnMut(CatalogPath, FileVersion) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<usize> {
+        let mut max_length = 0;
         let mut visit_object = |object: ObjectMeta| {
             visit(
                 self.get_relative_path(&object.location)?,
@@ -205,6 +207,7 @@ impl BucketSource {
             loop {
                 let request = (self.client).list_paginated(prefix.as_deref(), options.clone());
                 let page = limit_duration(request).await?;
+                max_length = page.result.objects.len().max(max_length);
                 (page.result.objects.into_iter()).try_for_each(&mut visit_object)?;
                 options.page_token = page.page_token.filter(|token| !token.is_empty());
                 if options.page_token.is_none() {
@@ -212,7 +215,7 @@ impl BucketSource {
                 }
             }
         }
-        Ok(())
+        Ok(max_length)
     }
 
     /// A listing is no snapshot, so this lists twice and fails on a difference.
@@ -227,8 +230,8 @@ impl BucketSource {
             }
             listing.add_entry(path, Some(version))
         };
-        (self
-            .visit_objects(change_list, PAGE_LENGTHS[0], add_object)
+        let page_length = (self
+            .visit_objects(change_list, MAX_PAGE_LENGTH, add_object)
             .await)
             .with_context(describe_failure)?;
         // A bucket has no absent prefix, so this is how a mistyped one appears.
@@ -245,8 +248,10 @@ impl BucketSource {
                 _ => bail!("{path} changed meanwhile; publish again once the bucket is complete"),
             }
         };
+        // The library takes any reply without a continuation token for the last page, even a truncated one or
+        // an error document. With shorter pages than the store has sent, this listing cannot end at the same key.
         (self
-            .visit_objects(change_list, PAGE_LENGTHS[1], check_object)
+            .visit_objects(change_list, page_length.max(2) - 1, check_object)
             .await)
             .with_context(describe_failure)?;
         ensure!(

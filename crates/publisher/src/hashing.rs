@@ -23,6 +23,7 @@ use splitkey_store::{BlobHash, BlobRef};
 use super::{
     bucket_source::run_on_read_threads,
     cache_file::{find_cache_path, write_cache_file},
+    change_times::FileSystems,
     create_progress_bar,
     source::{SourceDirectory, SourceEntry, SourceFile, copy_files},
 };
@@ -53,32 +54,64 @@ pub struct Hasher {
     /// A file that the cache lacks has probably changed, so its SHA-256 is computed in the same
     /// read. With `--checksum`, most have not.
     computes_sha256: bool,
+    keys: CacheKeys,
 }
 
 /// The result of [`find_cache_path`].
 struct CacheLocation(Option<PathBuf>);
 
-/// Device numbers can change at boot, so the key has the file's path instead.
-fn compute_cache_key(directory: &Path, file: &SourceEntry) -> CacheKey {
-    let version = file.version;
-    let numbers = [
-        [version.inode as i64, version.size as i64],
-        version.modified,
-        version.status_changed,
-    ];
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(
-        numbers
-            .map(|pair| pair.map(i64::to_le_bytes))
-            .as_flattened()
-            .as_flattened(),
-    );
-    let hash = hasher
-        .update(directory.as_os_str().as_bytes())
-        .update(b"/")
-        .update(&file.name)
-        .finalize();
-    std::array::from_fn(|index| hash.as_bytes()[index])
+struct CacheKeys {
+    file_systems: FileSystems,
+    /// Part of the key of a file whose version proves nothing, so that only this command's later
+    /// attempts reuse its hash.
+    nonce: [u8; 16],
+}
+
+impl CacheKeys {
+    fn add_file_systems(&mut self, directories: &[SourceDirectory]) {
+        for directory in directories.iter().filter(|own| own.bucket.is_none()) {
+            for files in (directory.children)
+                .chunk_by(|left, right| left.version.device == right.version.device)
+            {
+                if let Some(file) = files.iter().find(|file| file.content.as_blob().is_some()) {
+                    (self.file_systems)
+                        .add_device(file.version.device, || directory.get_file(file).path);
+                }
+            }
+        }
+    }
+
+    /// Device numbers can change at boot, so the key has the file's path instead.
+    fn compute_key(&self, directory: &Path, is_object: bool, file: &SourceEntry) -> CacheKey {
+        let version = file.version;
+        let numbers = [
+            [version.inode as i64, version.size as i64],
+            version.modified,
+            version.status_changed,
+        ];
+        let mut hasher = blake3::Hasher::new();
+        if !is_object && !self.file_systems.has_change_time(&version) {
+            hasher.update(&self.nonce);
+        }
+        hasher.update(
+            numbers
+                .map(|pair| pair.map(i64::to_le_bytes))
+                .as_flattened()
+                .as_flattened(),
+        );
+        let hash = hasher
+            .update(directory.as_os_str().as_bytes())
+            .update(b"/")
+            .update(&file.name)
+            .finalize();
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+}
+
+/// Linux updates a mapped file's times only at the first write to a clean page. So the pages must be
+/// clean before the file is read, or a later write would leave its version unchanged.
+fn clean_pages(file: &SourceFile) -> bool {
+    file.read_unchanged(File::sync_data).is_ok()
 }
 
 fn read_cache(path: &Path) -> Option<Vec<CacheRecord>> {
@@ -121,13 +154,19 @@ impl Hasher {
             new_records: Vec::new(),
             last_checkpoint: Instant::now(),
             computes_sha256: true,
+            keys: CacheKeys {
+                file_systems: FileSystems::default(),
+                nonce: rand::random(),
+            },
         }
     }
 
     /// Sets the hash of every file in `directories`. It reads each path: on some file systems,
     /// different files have the same device, inode number and times.
     pub(super) fn hash_files(&mut self, directories: &mut [SourceDirectory]) -> Result<()> {
-        let (records, is_found) = (&self.records, &self.is_found);
+        self.keys.add_file_systems(directories);
+        let (records, is_found, keys) = (&self.records, &self.is_found, &self.keys);
+        let is_object = directories.iter().any(|own| own.bucket.is_some());
         let list_uncached = |(directory_index, directory): (usize, &mut SourceDirectory)| {
             let children = directory
                 .children
@@ -135,7 +174,7 @@ impl Hasher {
                 .enumerate()
                 .with_min_len(1024);
             Vec::from_par_iter(children.filter_map(|(child_index, child)| {
-                let key = compute_cache_key(&directory.disk_path, child);
+                let key = keys.compute_key(&directory.disk_path, is_object, child);
                 let Content::File(blob) = &mut child.content else {
                     return None;
                 };
@@ -166,12 +205,19 @@ impl Hasher {
                     let (_, directory_index, child_index) = *file;
                     let directory = &directories[directory_index];
                     let file = directory.get_file(&directory.children[child_index]);
-                    compute_hashes(&file, self.computes_sha256, &progress)
+                    let version = &file.version;
+                    let needs_clean_pages =
+                        self.cache.is_some() && keys.file_systems.has_change_time(version);
+                    let is_stable = version.status_changed[0] <= newest_stable_time
+                        && (!needs_clean_pages || clean_pages(&file));
+                    let hashes = compute_hashes(&file, self.computes_sha256, &progress)?;
+                    Ok((hashes, is_stable))
                 }))
             };
             let hashes = run_on_read_threads(directories[0].bucket.as_deref(), hash_round);
             for (&(version, directory_index, child_index), hash) in round.iter().zip(hashes) {
-                let Ok((hash, sha256)) = hash.map_err(|error| outcome = Err(error)) else {
+                let Ok(((hash, sha256), is_stable)) = hash.map_err(|error| outcome = Err(error))
+                else {
                     continue;
                 };
                 let directory = &mut directories[directory_index];
@@ -181,9 +227,9 @@ impl Hasher {
                     hash,
                     size: version.size,
                 });
-                if version.status_changed[0] <= newest_stable_time {
-                    let record =
-                        [&compute_cache_key(&directory.disk_path, child)[..], &hash.0].concat();
+                if is_stable {
+                    let key = keys.compute_key(&directory.disk_path, is_object, child);
+                    let record = [&key[..], &hash.0].concat();
                     self.new_records.extend(CacheRecord::try_from(record));
                 }
             }

@@ -13,7 +13,7 @@ use anyhow::Context;
 use splitkey_catalog::state::{CatalogPath, Content};
 use walkdir::WalkDir;
 
-use super::{ChangeList, Planner, PublishError, Result, source::RSYNC_STAGING_DIRECTORY};
+use super::{ChangeList, Planner, PublishError, Result, skipped::is_temporary_name};
 
 /// The device and the inode number.
 type FileId = [u64; 2];
@@ -86,7 +86,7 @@ impl ChangeList {
         let walk = (WalkDir::new(&disk_path)
             .follow_root_links(false)
             .into_iter())
-        .filter_entry(|entry| entry.file_name().as_bytes() != RSYNC_STAGING_DIRECTORY);
+        .filter_entry(|entry| !is_temporary_name(entry.file_name().as_bytes()));
         for result in walk {
             let result = result.map_err(io::Error::from);
             match result.and_then(|entry| Ok((entry.path().symlink_metadata()?, entry))) {

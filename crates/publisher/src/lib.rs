@@ -15,6 +15,7 @@ mod archives;
 mod bucket_source;
 mod cache_file;
 mod change_list;
+mod change_times;
 mod claim;
 mod comparison;
 mod copy_check;

@@ -48,6 +48,15 @@ fn is_secret_name(name: &[u8]) -> bool {
         })
 }
 
+/// Tells whether `name` is that of an unfinished transfer: the directory of `rsync --delay-updates`, or
+/// the partial file of `splitkey get` or `splitkey export`.
+pub(super) fn is_temporary_name(name: &[u8]) -> bool {
+    name == b".~tmp~"
+        || name.strip_prefix(b".splitkey-").is_some_and(|suffix| {
+            suffix.len() == 6 && suffix.iter().all(u8::is_ascii_alphanumeric) && suffix != b"export"
+        })
+}
+
 /// `path` is relative to the command's prefix. Its parents are not tested.
 pub(super) fn is_secret(path: &[u8], is_directory: bool, included_secrets: &PatternSet) -> bool {
     let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();

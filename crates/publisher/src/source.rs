@@ -31,11 +31,8 @@ use super::{
     BucketSource, ChangeList, PatternSet, SymlinkMapper,
     bucket_source::BucketListing,
     deletion_limit::FileTotals,
-    skipped::{SkipReason, is_secret},
+    skipped::{SkipReason, is_secret, is_temporary_name},
 };
-
-/// Where `rsync --delay-updates` keeps files until its transfer ends.
-pub(super) const RSYNC_STAGING_DIRECTORY: &[u8] = b".~tmp~";
 
 /// Tells whether a web server that runs as another user could read the file or list the directory.
 fn is_public(status: &Stat) -> bool {
@@ -374,7 +371,7 @@ impl Scanner<'_> {
             SourceTree::Directory(root) => root,
             SourceTree::Bucket(bucket, listing) => {
                 let scanned = (listing.iter_entries(relative_name))
-                    .filter(|(name, _)| *name != RSYNC_STAGING_DIRECTORY)
+                    .filter(|(name, _)| !is_temporary_name(name))
                     .map(|(name, version)| self.scan_object(name, version, &catalog_path))
                     .collect::<Result<_>>()?;
                 return Ok(SourceDirectory {
@@ -530,7 +527,7 @@ impl Scanner<'_> {
         disk_path: &Path,
         parent: &CatalogPath,
     ) -> Result<Option<ScannedEntry>> {
-        if matches!(name, b"." | b".." | RSYNC_STAGING_DIRECTORY) {
+        if matches!(name, b"." | b"..") || is_temporary_name(name) {
             return Ok(None);
         }
         let path = parent.join(name)?;

@@ -1,7 +1,7 @@
 """P3, PUB-1: a publish exits with 0 and "no changes" although a file's content has changed.
 
-Trigger: a program has the file mapped for writing, and changes a page that is already dirty. With --squashfs, a
-reproducible image is replaced by its next build, in which the file has the same size and the same fixed time.
+Trigger: a program has the file mapped for writing, and changes a page that is already dirty, on ext4 or on --tmpfs.
+With --squashfs, a reproducible image is replaced by its next build, in which the file has the same size and the same fixed time.
 Expected: the new content. Got: the old one, on every later run too. --control passes `--checksum`.
 """
 
@@ -26,8 +26,9 @@ def mount_image(directory, content):
     subprocess.check_call(["mount", "-o", "loop,ro", image, directory])
 
 
-@pytest.mark.bug("W609", xfail=True)
-@pytest.mark.bug("W609", "--squashfs", xfail=True)
+@pytest.mark.bug("W609")
+@pytest.mark.bug("W609", "--squashfs")
+@pytest.mark.bug("W609", "--tmpfs")
 def test_hash_cache_keeps_old_content(cluster, tmp_path):
     source = tmp_path / "source"
     source.mkdir()
@@ -36,7 +37,8 @@ def test_hash_cache_keeps_old_content(cluster, tmp_path):
         run_checked(cluster, "publish", source)
         mount_image(source, b"new")
     else:
-        create_loop_disk(source, 16 << 20)
+        if "--tmpfs" not in ARGUMENTS:
+            create_loop_disk(source, 16 << 20)
         write_files(source, {"SHA256SUMS": b"..."})
         with open(source / "SHA256SUMS", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
             mapping[:] = b"old"

@@ -17,6 +17,7 @@ import pytest
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, create_content, start_command, write_files
 from regressions.support.commands import run_checked
+from regressions.support.disks import create_loop_disk
 
 PACKAGE_COUNT, PACKAGE_SIZE = 16, 8 * MIB
 HASH_CACHE_DELAY = 4
@@ -34,6 +35,8 @@ def measure_read_bytes(cluster, *arguments):
 @pytest.mark.bug("B604", xfail=True)
 def test_repeated_update_rereads_whole_tree(cluster, tmp_path):
     upstream, source, changes = tmp_path / "upstream", tmp_path / "source", tmp_path / "changes"
+    # No hash of a file on tmpfs is cached.
+    create_loop_disk(source, 2 * PACKAGE_COUNT * PACKAGE_SIZE)
     command = ["rsync", "-aH", "--delete", "--itemize-changes", f"{upstream}/", source]
     write_files(upstream, {f"pool/{index}.deb": create_content(index, PACKAGE_SIZE) for index in range(PACKAGE_COUNT)})
     write_files(upstream, {"InRelease": b"1"})

@@ -49,14 +49,25 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         directory, prefix, ..
     } = arguments;
     let session = arguments.connection.connect().await?;
-    let (generation, entry) = session.find_entry(arguments.generation, &prefix).await?;
-    ensure!(
-        entry.content == Content::Directory,
-        "--prefix {prefix} is not a directory"
-    );
+    let find_generation = async || {
+        let (generation, entry) = session.find_entry(arguments.generation, &prefix).await?;
+        ensure!(
+            entry.content == Content::Directory,
+            "--prefix {prefix} is not a directory"
+        );
+        Ok(generation)
+    };
+    let mut generation = find_generation().await?;
     let changed_directories = list_changed_ancestors(&directory)?;
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
     sync_directories(&changed_directories)?;
+    let lock = (arguments.update)
+        .then(|| update::lock_marker(&directory, &prefix))
+        .transpose()?;
+    // Until the lock, another update can have written a later generation.
+    if lock.is_some() {
+        generation = find_generation().await?;
+    }
     let export = Export {
         session,
         generation,

@@ -32,7 +32,7 @@ const MARKER_FILE: &str = ".splitkey-export";
 const STAGING_DIRECTORY: &str = ".~tmp~";
 
 impl Export {
-    /// Returns a summary.
+    /// Needs the lock of [`lock_marker`]. Returns a summary.
     pub(super) async fn update_tree(&self) -> Result<String> {
         let Self {
             session,
@@ -40,7 +40,6 @@ impl Export {
             prefix,
             directory,
         } = self;
-        let _lock = self.lock_marker()?;
         let root = directory.canonicalize()?;
         let mut update = session.plan_tree_update(*generation, prefix, &root).await?;
         let marker_path = prefix.join(MARKER_FILE.as_bytes())?;
@@ -76,38 +75,6 @@ impl Export {
         ))
     }
 
-    fn lock_marker(&self) -> Result<File> {
-        let (directory, expected) = (&self.directory, format!("{}\n", self.prefix));
-        let path = directory.join(MARKER_FILE);
-        ensure!(
-            path.exists() || fs::read_dir(directory)?.next().is_none(),
-            "{directory:?} is not empty, and --update would delete everything in it that the site \
-             lacks; if that is intended, create the empty file {path:?}"
-        );
-        let mut marker = (File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(&path))
-        .with_context(|| format!("cannot open {path:?}"))?;
-        (marker.try_lock()).with_context(|| format!("another export is updating {directory:?}"))?;
-        let mut content = String::new();
-        marker.read_to_string(&mut content)?;
-        if content.trim().is_empty() {
-            marker.set_len(0)?;
-            marker.write_all(expected.as_bytes())?;
-            marker.sync_all()?;
-        } else {
-            ensure!(
-                content == expected,
-                "{directory:?} is an export of {}, but --prefix is {}; to change that, empty {path:?}",
-                content.trim_end(),
-                self.prefix
-            );
-        }
-        Ok(marker)
-    }
-
     /// `staging_directory` has each of `update.written` under its index.
     fn apply_update(&self, update: &TreeUpdate, staging_directory: &Path) -> Result<()> {
         let (retyped, removed): (Vec<_>, Vec<_>) =
@@ -134,6 +101,37 @@ impl Export {
             .filter_map(|path| Some(self.get_local_path(&path.split_last()?.0)));
         sync_directories(&BTreeSet::from_iter(parents))
     }
+}
+
+pub(super) fn lock_marker(directory: &Path, prefix: &CatalogPath) -> Result<File> {
+    let expected = format!("{prefix}\n");
+    let path = directory.join(MARKER_FILE);
+    ensure!(
+        path.exists() || fs::read_dir(directory)?.next().is_none(),
+        "{directory:?} is not empty, and --update would delete everything in it that the site \
+         lacks; if that is intended, create the empty file {path:?}"
+    );
+    let mut marker = (File::options()
+        .read(true)
+        .append(true)
+        .create(true)
+        .open(&path))
+    .with_context(|| format!("cannot open {path:?}"))?;
+    (marker.try_lock()).with_context(|| format!("another export is updating {directory:?}"))?;
+    let mut content = String::new();
+    marker.read_to_string(&mut content)?;
+    if content.trim().is_empty() {
+        marker.set_len(0)?;
+        marker.write_all(expected.as_bytes())?;
+        marker.sync_all()?;
+    } else {
+        ensure!(
+            content == expected,
+            "{directory:?} is an export of {}, but --prefix is {prefix}; to change that, empty {path:?}",
+            content.trim_end()
+        );
+    }
+    Ok(marker)
 }
 
 /// rsync skips a file whose size and date are unchanged, so new content must not have both of the old.
