@@ -32,9 +32,9 @@ pub struct BucketReport {
     /// Advances with each round of collection.
     pub collection_epoch: u32,
     pub is_collection_suspended: bool,
-    /// Why the last round of collection has failed. Only the leader reports it.
+    /// Why collection fails. The leader reports it also for an origin to which it has lent the work.
     pub collection_error: Option<String>,
-    /// Only the leader reports it.
+    /// Like `collection_error`.
     pub move_progress: Option<MoveProgress>,
     pub cache_used_bytes: u64,
     pub cache_size_bytes: u64,
@@ -57,16 +57,13 @@ impl BucketReport {
     }
 
     pub fn describe_collection_obstacle(&self) -> Option<String> {
-        match &self.collection_error {
-            _ if self.is_collection_suspended => Some(
-                "nothing is deleted from the bucket until `splitkey store resume-collection`"
-                    .into(),
-            ),
-            cause => Some(format!(
-                "cannot delete from the bucket: {}",
-                cause.as_ref()?
-            )),
-        }
+        let suspension = self.is_collection_suspended.then(|| {
+            let count = format_count(self.object_count, "object");
+            format!("the bucket has {count}, from which only content that is taken down is deleted until `splitkey store resume-collection`")
+        });
+        let failure = (self.collection_error.as_ref())
+            .map(|cause| format!("cannot delete from the bucket: {cause}"));
+        (failure.into_iter().chain(suspension)).reduce(|left, right| format!("{left}; {right}"))
     }
 
     pub fn describe_cache_fault(&self) -> Option<String> {
@@ -75,10 +72,21 @@ impl BucketReport {
     }
 }
 
+/// What one origin has yet to delete.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DeletionReport {
+    /// Each says where taken-down content stays, and why.
+    pub overdue_takedowns: Vec<String>,
+    /// Also true while no object is recorded, but failed uploads may have left some.
+    pub is_collecting: bool,
+}
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct StoreStatus {
     /// By name. An origin that does not answer has no report.
     pub origins: BTreeMap<String, Option<BucketReport>>,
+    /// By name, without the origins that do not answer or run release 0.5.0.
+    pub deletions: BTreeMap<String, DeletionReport>,
 }
 
 impl StoreStatus {
@@ -88,9 +96,31 @@ impl StoreStatus {
                 tokio::time::timeout(REPORT_TIMEOUT, client.invoke(GetBucketReport, origin, &()));
             (origin.name.clone(), reply.await.ok().and_then(Result::ok))
         }));
+        let deletions = join_all(origins.iter().map(|origin| async move {
+            let reply = client.invoke(GetDeletionReport, origin, &());
+            let report = tokio::time::timeout(REPORT_TIMEOUT, reply)
+                .await
+                .ok()?
+                .ok()?;
+            Some((origin.name.clone(), report))
+        }));
+        let (replies, deletions) = tokio::join!(replies, deletions);
         Self {
-            origins: replies.await.into_iter().collect(),
+            origins: replies.into_iter().collect(),
+            deletions: deletions.into_iter().flatten().collect(),
         }
+    }
+
+    /// Iterates over the overdue takedowns, each with the name of the origin that reports it.
+    pub fn iter_overdue_takedowns(&self) -> impl Iterator<Item = (&str, String)> {
+        self.deletions.iter().flat_map(|(name, report)| {
+            (report.overdue_takedowns.iter()).map(|text| {
+                (
+                    &name[..],
+                    format!("content that is taken down is still in {text}"),
+                )
+            })
+        })
     }
 
     /// Returns the newest report, which is the leader's if that answers.
@@ -111,6 +141,18 @@ impl Rpc for GetBucketReport {
     };
     type Request = ();
     type Reply = BucketReport;
+}
+
+/// Release 0.5.0 lacks it.
+pub struct GetDeletionReport;
+
+impl Rpc for GetDeletionReport {
+    const ROUTE: Route = Route {
+        path: "/admin/store/deletions",
+        ..GetBucketReport::ROUTE
+    };
+    type Request = ();
+    type Reply = DeletionReport;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use splitkey_tls::{CertificateSummary, KeyType};
 use tokio::time::timeout;
 
 use crate::{
-    bucket::{BucketReport, GetBucketReport, StoreStatus},
+    bucket::{BucketReport, DeletionReport, GetBucketReport, GetDeletionReport, StoreStatus},
     cluster::{ClusterStanding, GetClusterStanding, serialize_identity},
     cuts::CutFinding,
     evidence::{
@@ -291,6 +291,8 @@ pub struct Reply {
     pub storage: Option<StorageReport>,
     /// Like `storage`.
     pub bucket: Option<BucketReport>,
+    /// `None` if the origin is unreachable or runs release 0.5.0.
+    pub deletions: Option<DeletionReport>,
     pub edge_conditions: BTreeMap<String, EdgeCondition>,
 }
 
@@ -309,6 +311,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             standing,
             storage,
             bucket,
+            deletions,
             edge_conditions,
             slow_origins,
             edge_claims,
@@ -328,6 +331,10 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             ),
             timeout(REPORT_TIMEOUT, client.invoke(GetStorage, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetBucketReport, &origin, &())),
+            timeout(
+                REPORT_TIMEOUT,
+                client.invoke(GetDeletionReport, &origin, &())
+            ),
             timeout(
                 REPORT_TIMEOUT,
                 client.invoke(GetEdgeConditions, &origin, &())
@@ -358,6 +365,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             edge_claims: edge_claims.ok().and_then(Result::ok).unwrap_or_default(),
             storage: storage.ok().and_then(Result::ok),
             bucket: bucket.ok().and_then(Result::ok),
+            deletions: deletions.ok().and_then(Result::ok),
             edge_conditions: edge_conditions
                 .ok()
                 .and_then(Result::ok)
@@ -517,6 +525,9 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
                 .iter()
                 .map(|reply| (reply.origin.name.clone(), reply.bucket.clone())))
             .collect(),
+            deletions: (replies.iter())
+                .filter_map(|reply| Some((reply.origin.name.clone(), reply.deletions.clone()?)))
+                .collect(),
         },
         problems: Vec::new(),
         generation: catalog.map(|catalog| catalog.generation),

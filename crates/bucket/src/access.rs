@@ -153,6 +153,7 @@ impl BucketAccess {
         };
         Ok(builder
             .with_client_options(options)
+            .with_http_connector(crate::listing::ListingCheckConnector)
             .with_retry(retry)
             .build()?)
     }

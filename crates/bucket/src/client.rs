@@ -35,7 +35,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_THREAD_COUNT))
-        .thread_name("bucket")
+        .thread_name(crate::THREAD_NAME)
         .enable_all()
         .build()
         .expect("the bucket's threads start")

@@ -9,9 +9,14 @@ mod collection;
 mod health;
 mod keys;
 pub mod layout;
+mod listing;
 mod metrics;
+mod redaction;
 
 pub use access::{BucketAccess, BucketUrl};
 pub use client::{Bucket, BucketError};
-pub use collection::Listing;
+pub use collection::{Listing, MAX_DELETION_LENGTH};
 pub use metrics::register_metrics;
+
+/// Of the threads that send requests and parse replies.
+pub const THREAD_NAME: &str = "bucket";

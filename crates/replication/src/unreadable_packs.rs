@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use tokio::time::sleep;
 
-use super::Replicator;
+use super::{Replicator, takedown_deletion::TakedownDelay};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A check examines every small blob, so it waits this many times as long as that last took.
@@ -16,11 +16,17 @@ pub(super) async fn delete_unreadable_packs_periodically(replicator: Replicator)
     loop {
         splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
         let state = replicator.0.catalog.subscribe().borrow().clone();
-        if !state.get_takedowns().is_empty()
-            && let Err(error) = delete_unless_needed(&replicator).await
-        {
-            tracing::debug!("cannot delete the unreadable packs: {error:#}");
-        }
+        let result = match state.get_takedowns().is_empty() {
+            true => Ok(()),
+            false => delete_unless_needed(&replicator).await,
+        };
+        let mut status = replicator.0.local_takedowns.unreadable_packs.lock();
+        *status = result.err().map(|error| {
+            let mut delay = status.take().unwrap_or_else(TakedownDelay::start);
+            delay.start_attempt();
+            delay.cause = Some(format!("{error:#}"));
+            delay
+        });
     }
 }
 
@@ -40,7 +46,8 @@ async fn delete_unless_needed(replicator: &Replicator) -> anyhow::Result<()> {
     let counts = replicator.count_copies(&view, &candidates);
     let is_dispensable =
         counts.all(|count| std::future::ready(count.list_short_blobs(&view).is_empty()));
-    if is_dispensable.await {
+    let is_dispensable = is_dispensable.await;
+    if is_dispensable {
         let deletion = replicator.run_blocking(move |inner| {
             inner.store.remove_unreadable_packs(&packs);
             inner.store.erase_removed_blobs()
@@ -48,5 +55,9 @@ async fn delete_unless_needed(replicator: &Replicator) -> anyhow::Result<()> {
         deletion.await?;
     }
     sleep(pause).await;
+    anyhow::ensure!(
+        is_dispensable,
+        "they may hold a needed copy of another file"
+    );
     Ok(())
 }

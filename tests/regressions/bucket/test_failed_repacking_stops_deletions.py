@@ -15,8 +15,8 @@ from regressions.support.commands import run_checked
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("X601", xfail=True)
-@pytest.mark.bug("X601", "--corrupt", xfail=True)
+@pytest.mark.bug("X601")
+@pytest.mark.bug("X601", "--corrupt")
 def test_failed_repacking_stops_deletions():
     small = {f"small/{index}": create_content(index, 4 * KIB) for index in range(3)}
     large = {name: create_content(name, 3 * MIB) for name in ("removed", "secret")}

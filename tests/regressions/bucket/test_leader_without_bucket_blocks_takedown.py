@@ -14,7 +14,7 @@ from regressions.support.commands import run_checked
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("X602", xfail=True)
+@pytest.mark.bug("X602")
 def test_leader_without_bucket_blocks_takedown():
     secret = create_content("secret", MIB)
     with S3Server() as server, BucketCluster(server) as cluster:

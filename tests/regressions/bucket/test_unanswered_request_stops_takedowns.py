@@ -14,7 +14,7 @@ from regressions.support.commands import run_checked
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("X603", xfail=True)
+@pytest.mark.bug("X603")
 def test_unanswered_request_stops_takedowns():
     secret = create_content("secret", MIB)
     with S3Server() as server, BucketCluster(server) as cluster:

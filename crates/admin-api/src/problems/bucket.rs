@@ -13,6 +13,9 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
             obstacle.map(|text| Problem::new(ProblemKind::CollectionStopped, "site", text)),
         );
     }
+    let overdue = status.store.iter_overdue_takedowns();
+    problems
+        .extend(overdue.map(|(name, text)| Problem::new(ProblemKind::TakedownOverdue, name, text)));
     let is_failing_everywhere =
         (status.store.origins.values().flatten()).all(|report| report.error.is_some());
     for (name, report) in &status.store.origins {

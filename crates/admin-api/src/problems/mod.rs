@@ -124,6 +124,7 @@ pub enum ProblemKind {
     RegionDown,
     CertificateExpires,
     LostOldFiles,
+    TakedownOverdue,
     CollectionStopped,
     CacheDiskFault,
     LowDiskSpace,
@@ -187,9 +188,14 @@ impl ProblemKind {
                 "Requests for these files get 503, unless they are cached.",
                 "Publish the source again, which uploads them. Look for a lifecycle rule or a program that changes the bucket.",
             ),
+            Self::TakedownOverdue => (
+                Warning,
+                "Clients cannot download the content, but it is still stored. The origin keeps trying to delete it.",
+                "Remove the cause that the message names.",
+            ),
             Self::CollectionStopped => (
                 Warning,
-                "The bucket grows, and content that is taken down stays in it.",
+                "The bucket keeps objects that the site does not need.",
                 "After a restore or a forced recovery, resume once the former cluster is given up. Otherwise check the bucket's permissions.",
             ),
             Self::CacheDiskFault => (

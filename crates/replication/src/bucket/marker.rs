@@ -85,6 +85,17 @@ impl Replicator {
         state: &CatalogState,
     ) -> anyhow::Result<&Bucket> {
         ensure!(!state.is_collection_suspended(), "collection is suspended");
+        self.get_owned_bucket(state).await
+    }
+
+    /// Fails if the bucket belongs to another cluster.
+    pub(super) async fn get_owned_bucket(&self, state: &CatalogState) -> anyhow::Result<&Bucket> {
+        let is_rehearsal =
+            (state.get_cluster_identity()).is_some_and(|identity| identity.is_rehearsal);
+        ensure!(
+            !(is_rehearsal && state.is_collection_suspended()),
+            "a rehearsal never deletes from the site's bucket"
+        );
         let stored_epoch = self.check_marker(state).await?;
         ensure!(
             (state.get_cluster_identity()).is_some_and(|identity| identity.epoch >= stored_epoch),

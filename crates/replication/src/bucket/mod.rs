@@ -3,6 +3,7 @@
 mod collection;
 mod config;
 mod damage;
+mod delegation;
 mod marker;
 mod moves;
 mod owners;
@@ -51,7 +52,8 @@ pub struct BucketStore {
     owners: Owners,
     uploads: Uploads,
     open_epochs: OpenEpochs,
-    collection_error: Mutex<Option<String>>,
+    collection: collection::Collection,
+    delegation: delegation::Delegation,
     move_progress: Mutex<Option<MoveProgress>>,
 }
 
@@ -83,7 +85,8 @@ impl BucketStore {
             owners: Owners::new(region),
             uploads: Uploads::default(),
             open_epochs: OpenEpochs::default(),
-            collection_error: Mutex::default(),
+            collection: Default::default(),
+            delegation: Default::default(),
             move_progress: Mutex::default(),
         })
     }
@@ -105,11 +108,14 @@ impl BucketStore {
     }
 }
 
-pub(super) fn list_tasks(replicator: &Replicator) -> [BoxFuture<'static, ()>; 6] {
-    [
+pub(super) fn list_tasks(replicator: &Replicator) -> Vec<BoxFuture<'static, ()>> {
+    vec![
         marker::follow_source_role(replicator.clone()).boxed(),
         marker::check_marker_periodically(replicator.clone()).boxed(),
+        delegation::delegate_periodically(replicator.clone()).boxed(),
+        collection::purge_periodically(replicator.clone()).boxed(),
         collection::collect_periodically(replicator.clone()).boxed(),
+        collection::sweep_periodically(replicator.clone()).boxed(),
         scrub::scrub_periodically(replicator.clone()).boxed(),
         moves::run_moves(replicator.clone()).boxed(),
         report::update_metrics_periodically(replicator.clone()).boxed(),

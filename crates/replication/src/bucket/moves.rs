@@ -370,7 +370,7 @@ fn is_moving(state: &CatalogState) -> bool {
 pub(super) async fn run_moves(replicator: Replicator) {
     let progress = &replicator.0.bucket.move_progress;
     loop {
-        if !is_moving(&replicator.get_applied_state()) || !replicator.is_leader() {
+        if !is_moving(&replicator.get_applied_state()) || !replicator.is_bucket_worker() {
             *progress.lock() = None;
         }
         replicator.wait_for_state(is_moving).await;
@@ -383,7 +383,7 @@ pub(super) async fn run_moves(replicator: Replicator) {
                 .phase_version,
         );
         let wait_until_superseded = async {
-            while replicator.is_leader()
+            while replicator.is_bucket_worker()
                 && replicator
                     .get_applied_state()
                     .get_bucket()

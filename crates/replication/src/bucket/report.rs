@@ -3,7 +3,7 @@
 use std::{sync::LazyLock, time::Duration};
 
 use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
-use splitkey_admin_api::bucket::BucketReport;
+use splitkey_admin_api::bucket::{BucketReport, DeletionReport};
 use splitkey_store::{CacheUsage, SourceRole};
 
 use super::marker::is_bucket_in_use;
@@ -81,6 +81,16 @@ impl Replicator {
         cache.map(|cache| cache.get_usage()).unwrap_or_default()
     }
 
+    pub(super) fn create_deletion_report(&self) -> DeletionReport {
+        let state = self.get_applied_state();
+        let in_bucket = self.0.bucket.collection.takedowns.describe_overdue();
+        let on_disks = self.0.local_takedowns.list_overdue();
+        DeletionReport {
+            overdue_takedowns: Vec::from_iter(in_bucket.into_iter().chain(on_disks)),
+            is_collecting: self.needs_collection(&state),
+        }
+    }
+
     pub(super) fn create_bucket_report(&self) -> BucketReport {
         let (state, store, cache) = (
             self.get_applied_state(),
@@ -94,6 +104,19 @@ impl Replicator {
             .as_ref()
             .and_then(|check| check.error.clone());
         let is_failing = store.get_source_role() == SourceRole::FailingPrimary;
+        let (collection_error, mut move_progress) = (
+            store.collection.get_error(),
+            store.move_progress.lock().clone(),
+        );
+        let collection_error = match &*store.delegation.delegate.lock() {
+            Some((report, includes_moves)) => {
+                if *includes_moves {
+                    move_progress.clone_from(&report.move_progress);
+                }
+                report.collection_error.clone()
+            }
+            None => collection_error,
+        };
         BucketReport {
             phase: summary.phase,
             phase_version: summary.phase_version,
@@ -106,8 +129,8 @@ impl Replicator {
             stored_bytes: summary.stored_size,
             damaged_blob_count: state.get_bucket().count_damaged_blobs() as u64,
             is_collection_suspended: state.is_collection_suspended() && summary.object_count > 0,
-            collection_error: store.collection_error.lock().clone(),
-            move_progress: store.move_progress.lock().clone(),
+            collection_error,
+            move_progress,
             cache_used_bytes: cache.used_size,
             cache_size_bytes: cache.capacity,
             failed_cache_disk_count: cache.failed_disk_count,

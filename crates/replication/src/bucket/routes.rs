@@ -1,11 +1,11 @@
 //! Handlers of the administrators' and the other origins' requests about the bucket.
 
 use http::StatusCode;
-use splitkey_admin_api::bucket::{GetBucketReport, ResumeCollection, StartMove};
+use splitkey_admin_api::bucket::{GetBucketReport, GetDeletionReport, ResumeCollection, StartMove};
 use splitkey_catalog::state::BucketCommand;
 use splitkey_link::rpc::{self, Routes};
 
-use super::moves::AccessError;
+use super::{delegation::LendBucketWork, moves::AccessError};
 use crate::{
     Replicator,
     admin::RequestError,
@@ -35,9 +35,16 @@ impl Replicator {
 
     pub(crate) fn create_bucket_routes(&self) -> Routes {
         let [reporter, mover, resumer, checker, user, cache] = [(); 6].map(|()| self.clone());
+        let [delegate, deleter] = [(); 2].map(|()| self.clone());
         Routes::default()
             .add_rpc(GetBucketReport, async move |_, ()| {
                 Ok(reporter.create_bucket_report())
+            })
+            .add_rpc(GetDeletionReport, async move |_, ()| {
+                Ok(deleter.create_deletion_report())
+            })
+            .add_rpc(LendBucketWork, async move |_, includes_moves| {
+                Ok(delegate.accept_bucket_work(includes_moves))
             })
             .add_rpc(StartMove, async move |_, target| {
                 mover

@@ -93,7 +93,7 @@ impl Replicator {
         let start =
             rand::random_range(0..=self.get_applied_state().get_bucket().get_summary().epoch);
         for mut epochs in [start..u32::MAX, 0..start] {
-            while self.is_leader()
+            while self.is_bucket_worker()
                 && let Some(epoch) = self.scrub_next_epoch(epochs.clone()).await?
             {
                 epochs.start = epoch + 1;
@@ -115,7 +115,7 @@ pub(super) async fn scrub_periodically(replicator: Replicator) {
         let interval = replicator.0.config.audit_interval;
         let _ = tokio::time::timeout(interval, replicator.wait_for_state(is_restored)).await;
         sleep(MIN_INTERVAL).await;
-        if replicator.is_leader() {
+        if replicator.is_bucket_worker() {
             let identity = replicator
                 .get_applied_state()
                 .get_cluster_identity()

@@ -112,7 +112,14 @@ async fn print_status(admin: &Admin, is_json: bool) -> anyhow::Result<()> {
     if site.object_count > 0 {
         let (count, size) = (site.object_count, ByteSize(site.stored_bytes));
         text += &format!("The bucket has {count} objects ({size}).\n");
+    } else if site.phase == StorePhase::Local
+        && status.deletions.values().any(|report| report.is_collecting)
+    {
+        text += "The bucket may still have objects of failed uploads.\n";
     }
+    text.extend(
+        (status.iter_overdue_takedowns()).map(|(name, text)| format!("(!) {name}: {text}\n")),
+    );
     text.extend(
         [site.describe_damage(), site.describe_collection_obstacle()]
             .into_iter()

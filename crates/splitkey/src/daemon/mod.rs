@@ -285,7 +285,7 @@ impl ConfigFile for toml::Table {
 
 /// A node that has lost a data-path thread would stall that thread's clients while it reports
 /// itself healthy. On the control runtime, a panic ends only its task, unless that was started with
-/// `spawn_supervised`.
+/// `spawn_supervised`. On the bucket's threads, where a reply can cause one, it fails only its request.
 fn abort_on_data_path_panic() {
     std::panic::set_hook(Box::new(|information| {
         // The default hook would never return while standard error is stalled.
@@ -298,7 +298,9 @@ fn abort_on_data_path_panic() {
         let _ = (LogOutput.write_all(message.as_bytes())).and_then(|()| LogOutput.flush());
         if !matches!(
             name,
-            crate::CONTROL_THREAD_NAME | splitkey_edge::node::FILL_THREAD_NAME
+            crate::CONTROL_THREAD_NAME
+                | splitkey_edge::node::FILL_THREAD_NAME
+                | splitkey_bucket::THREAD_NAME
         ) {
             std::process::abort();
         }

@@ -120,7 +120,8 @@ pub struct BucketSummary {
     pub collector: Option<Namespace>,
     /// Advances with each round of collection.
     pub epoch: u32,
-    /// The Unix time at which `epoch` began. It only delays deletions.
+    /// Seconds that the collectors have measured until `epoch` began, from a Unix time on. It only delays
+    /// deletions. It is 0 while the bucket has nothing of the site.
     pub epoch_time: u64,
     /// No object of an earlier epoch can be recorded any more.
     pub first_open_epoch: u32,
@@ -136,6 +137,11 @@ impl BucketSummary {
     /// another bucket.
     pub fn get_binding_marker(&self) -> Option<u64> {
         (self.marker).filter(|_| self.phase != StorePhase::Local || self.object_count > 0)
+    }
+
+    /// Tells whether the bucket may have objects of the site, be it only those of failed uploads.
+    pub fn may_have_objects(&self) -> bool {
+        self.get_binding_marker().is_some() || self.epoch_time != 0
     }
 }
 
@@ -189,6 +195,13 @@ pub enum BucketCommand {
     ResumeCollection(Namespace),
 }
 
+fn get_last_id_before(epoch: u32) -> ObjectId {
+    (epoch.checked_sub(1)).map_or(ObjectId::default(), |epoch| {
+        let nonce = u64::MAX;
+        ObjectId { epoch, nonce }
+    })
+}
+
 impl BucketState {
     pub fn get_summary(&self) -> &BucketSummary {
         &self.summary
@@ -234,11 +247,13 @@ impl BucketState {
 
     /// Iterates in order over the objects from `first_epoch` on that are not retired.
     pub fn iter_objects(&self, first_epoch: u32) -> impl Iterator<Item = StoredObject> {
-        let last_earlier = (first_epoch.checked_sub(1)).map_or(ObjectId::default(), |epoch| {
-            let nonce = u64::MAX;
-            ObjectId { epoch, nonce }
-        });
-        self.iter_objects_after(last_earlier)
+        self.iter_objects_after(get_last_id_before(first_epoch))
+    }
+
+    /// Like [`Self::iter_objects`], with the retired ones.
+    pub fn iter_recorded_objects(&self, first_epoch: u32) -> impl Iterator<Item = StoredObject> {
+        (self.objects.iter_after(&get_last_id_before(first_epoch)))
+            .filter_map(|item| self.get_object(*item.key()))
     }
 
     pub fn iter_objects_after(&self, id: ObjectId) -> impl Iterator<Item = StoredObject> {
@@ -247,7 +262,12 @@ impl BucketState {
             .filter_map(|item| self.get_object(*item.key()))
     }
 
-    /// Iterates over the retired objects, each with the Unix time of its retirement.
+    /// Returns the `epoch_time` at which the object `id` was retired.
+    pub fn get_retirement_time(&self, id: ObjectId) -> Option<u64> {
+        self.retired.get(&id).map(|time| *time)
+    }
+
+    /// Iterates over the retired objects, each with the `epoch_time` of its retirement.
     pub fn iter_retired_objects(&self) -> impl Iterator<Item = (StoredObject, u64)> {
         (self.retired.iter()).filter_map(|item| Some((self.get_object(*item.key())?, *item)))
     }

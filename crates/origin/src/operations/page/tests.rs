@@ -141,6 +141,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
         };
         Reply {
             bucket: None,
+            deletions: None,
             edge_conditions: Default::default(),
             latest_requests: None,
             disk_fault: None,
