@@ -12,6 +12,7 @@ use std::{
     },
 };
 
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_catalog::{
@@ -21,7 +22,15 @@ use splitkey_catalog::{
 use splitkey_pages::{PageStore, SavedManifest, format_store_name, list_stores};
 use splitkey_store::create_private_directory;
 
+use crate::{
+    backup_access::{SharedAccess, check_read_permission},
+    files::{PUBLIC_MODE, copy_access},
+};
+
 const CACHE_SIZE: usize = 128 << 20;
+/// SQLite opens no database whose path has more bytes than 512, less a suffix of its own.
+const MAX_STORE_PATH_LENGTH: usize = 504 - "/pages.sqlite".len();
+
 /// Returns what takes the place of a whole snapshot's format version, from catalog format 7.
 pub fn get_manifest_tag(version: FormatVersion) -> Vec<u8> {
     format!("manifes{version}").into()
@@ -36,6 +45,7 @@ struct SavedPages {
 
 pub struct BackupPages {
     directory: PathBuf,
+    access: SharedAccess,
     stores: Mutex<BTreeMap<u64, Arc<PageStore>>>,
     /// The store that takes new pages.
     current_number: AtomicU64,
@@ -49,18 +59,36 @@ fn unshare_files(directory: &Path) -> io::Result<()> {
         if entry.path() != temporary_path && entry.metadata()?.nlink() > 1 {
             let _ = fs::remove_file(&temporary_path);
             fs::copy(entry.path(), &temporary_path)?;
-            File::open(&temporary_path)?.sync_all()?;
+            let copy = File::open(&temporary_path)?;
+            copy_access(&copy, &entry.metadata()?, PUBLIC_MODE);
+            copy.sync_all()?;
             fs::rename(&temporary_path, entry.path())?;
         }
     }
     File::open(directory)?.sync_all()
 }
 
+/// Fails with the cause if the store at `path` cannot be opened although it may be intact.
+fn check_store_access(path: &Path) -> Result<()> {
+    let length = fs::canonicalize(path).map_or(0, |path| path.as_os_str().len());
+    ensure!(
+        length <= MAX_STORE_PATH_LENGTH,
+        "{path:?} has an absolute path of {length} bytes, and the limit is {MAX_STORE_PATH_LENGTH}; \
+         move or mount the backup at a shorter path"
+    );
+    check_read_permission(path)?;
+    let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.try_for_each(|entry| check_read_permission(&entry.path()))
+}
+
 impl BackupPages {
-    pub fn new(directory: &Path) -> io::Result<Self> {
-        let numbers = list_stores(directory)?.into_iter().map(|store| store.0);
+    pub fn new(directory: &Path, access: SharedAccess) -> Result<Self> {
+        let stores = list_stores(directory)?;
+        (stores.iter()).try_for_each(|(_, path)| check_store_access(path))?;
+        let numbers = stores.into_iter().map(|store| store.0);
         Ok(Self {
             directory: directory.into(),
+            access,
             stores: Mutex::default(),
             current_number: numbers.max().unwrap_or(1).into(),
         })
@@ -99,25 +127,26 @@ impl BackupPages {
             .clone()
     }
 
-    pub fn get_current_store(&self) -> io::Result<Arc<PageStore>> {
-        create_private_directory(
-            &self
-                .directory
-                .join(format_store_name(self.get_current_number())),
-        )?;
+    pub fn get_current_store(&self) -> Result<Arc<PageStore>> {
+        let path = (self.directory).join(format_store_name(self.get_current_number()));
+        if !path.try_exists()? {
+            create_private_directory(&path)?;
+            self.access.apply_to(&path)?;
+            check_store_access(&path)?;
+        }
         Ok(self.get_store(self.get_current_number()))
     }
 
     /// Makes the pages of `stored` durable, and writes what [`Self::read_state`] needs.
-    pub fn write_state(&self, stored: &StoredState, mut output: impl Write) -> io::Result<()> {
+    pub fn write_state(&self, stored: &StoredState, mut output: impl Write) -> Result<()> {
         let saved = SavedPages {
             store_number: self.get_current_number(),
             manifest: self.get_current_store()?.save_value(stored)?.manifest,
         };
-        output.write_all(&postcard::to_vec(&saved).map_err(io::Error::other)?)
+        Ok(output.write_all(&postcard::to_vec(&saved)?)?)
     }
 
-    /// Returns the state and the number of its store, and advances `input` past it.
+    /// Returns the state and the number of its store, and advances `input` past it, even if the store is damaged.
     pub fn read_state(&self, input: &mut &[u8]) -> io::Result<(CatalogState, u64)> {
         let saved: SavedPages;
         (saved, *input) = postcard::take_from_bytes(input).map_err(io::Error::other)?;

@@ -23,6 +23,22 @@ pub fn write_file_durably(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> 
     replace_file(path, content.as_ref(), mode, File::sync_all)
 }
 
+/// Gives `file` the owner of `source`, its group's permissions, and those of its other permissions that
+/// `mode` has. It ignores failures: only root may give a file away, and some file systems have neither
+/// owners nor modes.
+pub fn copy_access(file: &File, source: &Metadata, mode: u32) {
+    if fchown(file, None, Some(source.gid())).is_ok() {
+        let mut mode = match fchown(file, Some(source.uid()), None) {
+            Ok(()) => mode & source.mode(),
+            Err(_) => mode,
+        } | (source.mode() & 0o060);
+        if file.metadata().is_ok_and(|metadata| metadata.is_dir()) {
+            mode |= 0o700 | (mode & 0o040) >> 2;
+        }
+        let _ = file.set_permissions(Permissions::from_mode(mode));
+    }
+}
+
 fn replace_file(
     path: &Path,
     content: &[u8],
@@ -37,16 +53,8 @@ fn replace_file(
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(directory)?;
-        // Only root may give a file away, and some file systems have neither owners nor modes.
-        if let Some(replaced) = replaced
-            && fchown(&file, None, Some(replaced.gid())).is_ok()
-        {
-            let mode = match fchown(&file, Some(replaced.uid()), None) {
-                Ok(()) => mode & replaced.mode(),
-                Err(_) => mode,
-            };
-            let permissions = Permissions::from_mode(mode | (replaced.mode() & 0o060));
-            let _ = file.as_file().set_permissions(permissions);
+        if let Some(replaced) = replaced {
+            copy_access(file.as_file(), &replaced, mode);
         }
         file.write_all(content)?;
         flush(file.as_file())?;

@@ -14,6 +14,7 @@ macro_rules! print_outcome {
 
 pub mod admin;
 mod backup;
+mod backup_access;
 mod backup_pages;
 mod commands;
 pub mod config;

@@ -56,6 +56,10 @@ pub struct StagedBlob {
 }
 
 impl StagedBlob {
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn blob(&self) -> BlobRef {
         self.blob
     }

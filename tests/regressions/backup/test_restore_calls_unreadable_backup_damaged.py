@@ -4,6 +4,7 @@
 `backup` sets `pages-N/` back to mode 0700.
 Expected: the restore works, or names the path that it cannot read. Got: `"catalog" is damaged`, with the advice to
 replace it from the running site, which no longer exists.
+--unreadable-pages and --unreadable-content withdraw that access from one part, which the error must then name.
 --control grants the access after the last backup.
 """
 
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, log_line
+from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line
 from regressions.support.cluster import BINARY
 from regressions.support.commands import run_checked
 
@@ -26,7 +27,9 @@ def grant_read_access(directory):
     subprocess.run(["chmod", "-R", "g+rX", directory], check=True)
 
 
-@pytest.mark.bug("B639", xfail=True)
+@pytest.mark.bug("B639")
+@pytest.mark.bug("B639", "--unreadable-pages")
+@pytest.mark.bug("B639", "--unreadable-content")
 def test_restore_calls_unreadable_backup_damaged(cluster):
     with tempfile.TemporaryDirectory() as root_name:
         root = Path(root_name)
@@ -34,8 +37,14 @@ def test_restore_calls_unreadable_backup_damaged(cluster):
         backup_directory, config_directory = root / "backup", root / "origin"
         run_checked(cluster, "backup", backup_directory)
         grant_read_access(backup_directory)
+        cluster.publish_files({"later": bytes(777)})
         run_checked(cluster, "backup", backup_directory)
+        patterns = {"--unreadable-pages": "pages-1", "--unreadable-content": "blobs/??/*-777"}
+        unreadable_paths = [next(backup_directory.glob(patterns[name])) for name in ARGUMENTS if name in patterns]
+        for path in unreadable_paths:
+            path.chmod(0o700)
         if IS_CONTROL:
+            unreadable_paths = []
             grant_read_access(backup_directory)
         run_checked(cluster, "enroll", cluster.origins[0]["name"], "--role", "origin", "--output", config_directory)
         config = config_directory / "origin.toml"
@@ -52,3 +61,4 @@ def test_restore_calls_unreadable_backup_damaged(cluster):
         )
     log_line(result.returncode, result.stderr)
     assert "damaged" not in result.stderr, f"`restore` exited with {result.returncode}: {result.stderr.strip()}"
+    assert result.returncode == len(unreadable_paths) and all(str(path) in result.stderr for path in unreadable_paths)

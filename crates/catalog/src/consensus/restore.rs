@@ -10,11 +10,13 @@ use openraft::storage::RaftStateMachine;
 use splitkey_link::{ClusterId, ClusterIdentity, Endpoint};
 
 use super::{
+    encoding::encode_message,
     identity::create_identity_command,
     position::SharedPosition,
     storage::{Applied, DiskCondition, Progress, RestoreDirectory, Storage},
     types::{
-        LeaderId, LogId, Member, Membership, StoredMembership, TERMS_PER_EPOCH, generate_node_id,
+        LeaderId, LogHistory, LogId, Member, Membership, StoredMembership, TERMS_PER_EPOCH,
+        generate_node_id,
     },
 };
 use crate::state::{CatalogState, Command, FormatVersion, GroupLayout, ReadGroupCommand};
@@ -27,12 +29,14 @@ pub enum RestorePurpose {
     Rehearse,
 }
 
-/// Starts a new log in the [unused](RestoreDirectory::check_unused) `directory`, with `state` as its snapshot. All `origins` are
-/// members, but `voter` alone has the blobs, so the others get their votes as they catch up. `time`
-/// is a Unix time after the end of the lost cluster. Returns the cluster's ID.
+/// Starts a new log in the [unused](RestoreDirectory::check_unused) `directory`. Its snapshot is `state`,
+/// which the log `log_history` has produced. All `origins` are members, but `voter` alone has the blobs,
+/// so the others get their votes as they catch up. `time` is a Unix time after the end of the lost
+/// cluster. Returns the cluster's ID.
 pub async fn restore_catalog(
     directory: &Path,
     mut state: CatalogState,
+    log_history: &LogHistory,
     origins: &[Endpoint],
     voter: &str,
     time: u64,
@@ -47,6 +51,7 @@ pub async fn restore_catalog(
         ..ClusterIdentity::new(ClusterId(leader_id.node_id))
     };
     state.apply(Command::RaiseFormat(FormatVersion::LATEST))?;
+    state.set_restored_log(encode_message(log_history));
     let identity = (state.take_cluster_identity())
         .filter(|saved| !saved.is_rehearsal && !new_identity.is_rehearsal)
         .unwrap_or(new_identity);

@@ -259,6 +259,10 @@ impl CatalogState {
         let site = Arc::make_mut(&mut self.site);
         (site.min_date, site.withheld_date) = (latest_lost_date + 1, None);
         self.counter.discard_readings();
+        if self.get_format_version() >= FormatVersion::EIGHTH {
+            self.expire_unused_tokens();
+            self.records.claims = Arc::default();
+        }
         // The drafts have dates below `min_date`.
         for (id, _) in Vec::from_iter(self.iter_publications()) {
             self.abort_publication(id);

@@ -3,9 +3,9 @@
 use std::{
     collections::BTreeSet,
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,13 +24,15 @@ use splitkey_store::{BlobRef, BlobStore};
 use crate::{
     admin::{Admin, ConnectionOptions},
     backup::{
-        BackupDirectory, DamagedCatalog, SavedCatalog, catch_damaged_pages, list_retained_blobs,
-        warn_about_blobs,
+        BackupDirectory, BackupKind, DamagedCatalog, SavedCatalog, catch_damaged_pages,
+        list_retained_blobs, warn_about_blobs,
     },
 };
 
 /// An origin that does not answer `FindAbsent` within this time counts as holding no blob.
 const FIND_MISSING_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a catalog-only run waits for the origins to move files out of the objects of a takedown.
+const TAKEDOWN_TIMEOUT: Duration = Duration::from_mins(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,83 +68,59 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
     if arguments.verify && !matches!(previous, Ok(Some(_))) {
         backup.pages.start_empty_store();
     }
+    let kind = match arguments.catalog_only {
+        true => BackupKind::CatalogOnly,
+        false => BackupKind::Full,
+    };
     let download_catalog = async || {
         let pages = (backup.pages.get_current_store()).with_context(describe_failure)?;
-        anyhow::Ok(session.download_catalog(&pages).await?)
+        let (time, (state, log_history)) =
+            (get_unix_time(), session.download_catalog(&pages).await?);
+        anyhow::Ok(SavedCatalog {
+            time,
+            kind,
+            state,
+            log_history,
+            store_number: None,
+        })
     };
     let store = &backup.store;
     let previous = match previous {
         Err(error) if arguments.verify && error.is::<DamagedCatalog>() => {
-            let mut retained = backup.list_preserved_blobs()?;
-            retained.append(&mut list_retained_blobs(&download_catalog().await?.0));
-            for blob in store.list() {
-                if !retained.contains(&blob?) {
-                    (backup.pages.remove_current_store()).with_context(describe_failure)?;
-                    bail!(
-                        "the catalog in {directory:?} is damaged, and the directory has content that this \
-                         site lacks; name another directory, or delete `catalog` to give up that content"
-                    );
-                }
+            if let Some(cause) = find_replacement_obstacle(&backup, &download_catalog().await?)? {
+                (backup.pages.remove_current_store()).with_context(describe_failure)?;
+                bail!(
+                    "the catalog in {directory:?} is damaged, and {cause}; name another directory, or \
+                     delete `catalog` to give up that backup"
+                );
             }
             splitkey_publisher::print_diagnostic!("warning: replacing the damaged catalog");
             None
         }
         result => result?,
     };
-    let previous = previous.unwrap_or_default();
+    let previous = previous.as_ref();
     let fetch_catalog = async || {
-        let (time, (mut state, mut log_history)) = (get_unix_time(), download_catalog().await?);
+        let mut catalog = download_catalog().await?;
         // A download reuses the stored pages without reading them, and `restore` needs every one.
-        match backup.verify_pages(&state) {
+        match backup.verify_pages(&catalog.state) {
             // The damaged page is not in `previous`, so an interrupted run has left it.
             Err(_) if arguments.verify => {
                 backup.pages.start_empty_store();
-                (state, log_history) = download_catalog().await?;
+                catalog = download_catalog().await?;
             }
             result => result?,
         }
-        let catalog = SavedCatalog {
-            time,
-            state,
-            log_history,
-            store_number: None,
-        };
-        let is_descendant = catalog.prove_descent_from(&previous);
-        let (state, previous) = (&catalog.state, &previous.state);
-        // A scheduled run must not erase the only copy of another site or of a lost history.
-        ensure!(
-            is_descendant != Some(false),
-            "{directory:?} holds generation {}, which is not in the history of this site's \
-             generation {}; restore that, or name another directory",
-            previous.generation(),
-            state.generation()
-        );
-        // These change without a new generation.
-        ensure!(
-            (state.get_settings_date() >= previous.get_settings_date()
-                || state.get_site_settings() == previous.get_site_settings())
-                && (state.get_revoked_edges()).is_superset(previous.get_revoked_edges()),
-            "{directory:?} holds settings or revocations that this site has lost; restore that, or \
-             name another directory"
-        );
+        previous.map_or(Ok(()), |previous| {
+            check_succession(&catalog, previous, directory)
+        })?;
         Ok(catalog)
     };
-    let mut catalog = fetch_catalog().await?;
     if arguments.catalog_only {
-        ensure!(
-            catalog.state.get_store_phase() == StorePhase::Bucket,
-            "--catalog-only needs a site whose content is in a bucket; see `splitkey store status`"
-        );
-        ensure!(
-            store.list().next().is_none(),
-            "{directory:?} holds content, which --catalog-only would let grow stale; name another directory"
-        );
-        backup.write_catalog(&catalog, &previous)?;
-        backup.list_preserved_blobs()?;
-        let generation = catalog.state.generation();
-        print_outcome!("Backed up the catalog of generation {generation} to {directory:?}.");
-        return Ok(());
+        return save_only_catalog(&backup, directory, previous, fetch_catalog).await;
     }
+    let mut catalog = fetch_catalog().await?;
+    previous.map_or(Ok(()), |previous| backup.record_kind(previous))?;
     let damaged = match arguments.verify {
         true => find_damaged_blobs(store)?,
         false => BTreeSet::new(),
@@ -163,7 +141,7 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
     }
     loop {
         let mut missing = Vec::from_iter(retained.difference(&lost).copied().filter(is_missing));
-        let result = download_blobs(&session, &missing, store.clone(), copied.clone()).await;
+        let result = download_blobs(&session, &missing, &backup, copied.clone()).await;
         missing.retain(is_missing);
         if let Err(PublishError::Unavailable { .. }) = result {
             // The origins may have expired, taken down or lost one of these blobs.
@@ -184,14 +162,8 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
         break;
     }
 
-    backup.write_catalog(&catalog, &previous)?;
-    let preserved = &backup.list_preserved_blobs()? - catalog.state.get_takedowns();
-    for blob in store.list().collect::<io::Result<Vec<_>>>()? {
-        if !retained.contains(&blob) && !preserved.contains(&blob) {
-            (store.remove(blob))
-                .with_context(|| format!("cannot delete {:?}", store.get_path(blob)))?;
-        }
-    }
+    backup.write_catalog(&catalog, previous)?;
+    remove_unused_blobs(&backup, &catalog.state, &retained)?;
     print_outcome!(
         "Backed up generation {} to {directory:?}; copied {} of {}.",
         catalog.state.generation(),
@@ -210,20 +182,162 @@ async fn update_backup(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Fails if `catalog` must not take the place of `previous`. A scheduled run must not displace the only copy
+/// of another site or of a lost history.
+fn check_succession(
+    catalog: &SavedCatalog,
+    previous: &SavedCatalog,
+    directory: &Path,
+) -> Result<()> {
+    let (state, previous_state) = (&catalog.state, &previous.state);
+    ensure!(
+        !is_rehearsal(state) || is_rehearsal(previous_state),
+        "{directory:?} holds a backup of the site, and this cluster is a rehearsal; name another directory"
+    );
+    ensure!(
+        !catalog.lacks_generation_of(previous),
+        "{directory:?} holds generation {}, which is not in the history of this site's \
+         generation {}; restore that, or name another directory",
+        previous_state.generation(),
+        state.generation()
+    );
+    // These change without a new generation.
+    ensure!(
+        (state.get_settings_date() >= previous_state.get_settings_date()
+            || state.get_site_settings() == previous_state.get_site_settings())
+            && (state.get_revoked_edges()).is_superset(previous_state.get_revoked_edges()),
+        "{directory:?} holds settings or revocations that this site has lost; restore that, or \
+         name another directory"
+    );
+    Ok(())
+}
+
+fn is_rehearsal(state: &CatalogState) -> bool {
+    (state.get_cluster_identity()).is_some_and(|identity| identity.is_rehearsal)
+}
+
+/// Returns why `catalog` must not replace the damaged one. The damage may be a transient read error.
+fn find_replacement_obstacle(
+    backup: &BackupDirectory,
+    catalog: &SavedCatalog,
+) -> Result<Option<&'static str>> {
+    let mut retained = backup.list_preserved_blobs()?;
+    retained.append(&mut list_retained_blobs(&catalog.state));
+    for blob in backup.store.list() {
+        if !retained.contains(&blob?) {
+            return Ok(Some("the directory has content that this site lacks"));
+        }
+    }
+    let unproven_log = (backup.read_log_history()).filter(|log| !catalog.continues_log(log));
+    Ok(unproven_log.map(|_| "nothing proves that this site has had that state"))
+}
+
+/// Deletes the blobs that are neither in `retained` nor needed by a preserved catalog.
+fn remove_unused_blobs(
+    backup: &BackupDirectory,
+    state: &CatalogState,
+    retained: &BTreeSet<BlobRef>,
+) -> Result<()> {
+    let preserved = &backup.list_preserved_blobs()? - state.get_takedowns();
+    for blob in backup.store.list().collect::<io::Result<Vec<_>>>()? {
+        if !retained.contains(&blob) && !preserved.contains(&blob) {
+            (backup.store.remove(blob))
+                .with_context(|| format!("cannot delete {:?}", backup.store.get_path(blob)))?;
+        }
+    }
+    Ok(())
+}
+
+async fn save_only_catalog(
+    backup: &BackupDirectory,
+    directory: &Path,
+    previous: Option<&SavedCatalog>,
+    fetch_catalog: impl AsyncFn() -> Result<SavedCatalog>,
+) -> Result<()> {
+    ensure!(
+        previous.is_some_and(|previous| previous.kind == BackupKind::CatalogOnly)
+            || backup.store.list().next().is_none(),
+        "{directory:?} holds content, which --catalog-only would let grow stale; name another directory"
+    );
+    let (start_time, mut interval) = (Instant::now(), Duration::from_millis(500));
+    let (catalog, unmoved) = loop {
+        let catalog = fetch_catalog().await?;
+        ensure!(
+            catalog.state.get_store_phase() == StorePhase::Bucket,
+            "--catalog-only needs a site whose content is in a bucket; see `splitkey store status`"
+        );
+        let unmoved = list_blobs_beside_takedowns(&catalog.state);
+        if unmoved.is_empty() || start_time.elapsed() >= TAKEDOWN_TIMEOUT {
+            break (catalog, unmoved);
+        }
+        tokio::time::sleep(interval).await;
+        interval *= 2;
+    };
+    backup.write_catalog(&catalog, previous)?;
+    let state = &catalog.state;
+    remove_unused_blobs(backup, state, &BTreeSet::new())?;
+    print_outcome!(
+        "Backed up the catalog of generation {} to {directory:?}.",
+        state.generation()
+    );
+    let segments = (state.get_bucket()).iter_damaged_segments(BlobRef::from_content(&[]));
+    let damaged = select_retained(state, segments.map(|segment| segment.blob).collect());
+    warn_about_blobs(state, &damaged, "is damaged in the bucket");
+    warn_about_blobs(
+        state,
+        &unmoved,
+        "shares an object with content that is taken down",
+    );
+    ensure!(
+        damaged.is_empty() && unmoved.is_empty(),
+        "the backup may lack {} files; see `splitkey store status`, and then run it again",
+        damaged.union(&unmoved).count()
+    );
+    Ok(())
+}
+
+/// Returns the retained blobs in objects with content that is taken down. The site may delete such an
+/// object without `store.deletion_delay`, once it has moved them.
+fn list_blobs_beside_takedowns(state: &CatalogState) -> BTreeSet<BlobRef> {
+    let (bucket, takedowns, mut blobs) =
+        (state.get_bucket(), state.get_takedowns(), BTreeSet::new());
+    if !takedowns.is_empty() && !is_rehearsal(state) {
+        for object in bucket.iter_objects(0) {
+            if object.members.iter().any(|blob| takedowns.contains(blob)) {
+                blobs.extend(bucket.iter_located_members(&object));
+            }
+        }
+    }
+    select_retained(state, &blobs - takedowns)
+}
+
+fn select_retained(state: &CatalogState, mut blobs: BTreeSet<BlobRef>) -> BTreeSet<BlobRef> {
+    let mut retained = BTreeSet::new();
+    if !blobs.is_empty() {
+        state.visit_retained_blobs(&CatalogState::default(), |blob| {
+            retained.extend(blobs.take(&blob))
+        });
+    }
+    retained
+}
+
 /// Stores `blobs` durably, and adds each to `copied`, also those before a failure. Each gets a file
 /// of its own: a pack file is changed in place, which would damage a snapshot made of hard links.
 async fn download_blobs(
     session: &Session,
     blobs: &[BlobRef],
-    store: BlobStore,
+    backup: &BackupDirectory,
     copied: Arc<Mutex<BTreeSet<BlobRef>>>,
 ) -> Result<(), PublishError> {
+    let (store, access) = (backup.store.clone(), backup.access.clone());
     let store_pack = move |body| {
         let mut staged = Vec::new();
         let result = pack::decode_pack(body, |blob, input| {
             let mut writer = store.create_writer(blob)?;
             pack::read_chunks(input, blob.size, |chunk| writer.write_all(chunk))?;
-            staged.push(writer.finish_durably()?);
+            let file = writer.finish_durably()?;
+            access.apply_to(file.get_path())?;
+            staged.push(file);
             Ok(())
         });
         let blobs = Vec::from_iter(staged.iter().map(|staged| staged.blob()));

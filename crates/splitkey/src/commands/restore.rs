@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    fs, io,
+    fs,
     os::unix::fs::MetadataExt,
     path::PathBuf,
 };
@@ -23,9 +23,10 @@ use splitkey_store::{BlobRef, BlobStore, ReadError, create_private_directory};
 
 use crate::{
     backup::{
-        BackupDirectory, CATALOG_FILE, SavedCatalog, catch_damaged_pages, list_retained_blobs,
-        warn_about_blobs,
+        BackupDirectory, BackupKind, CATALOG_FILE, SavedCatalog, catch_damaged_pages,
+        list_retained_blobs, warn_about_blobs,
     },
+    backup_access::check_read_permission,
     config::load_config,
     renewal::load_credentials,
 };
@@ -100,10 +101,15 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         );
     }
     let describe_absence = || format!("{directory:?} holds no finished backup");
+    check_read_permission(&directory.join(CATALOG_FILE))?;
     ensure!(directory.join(CATALOG_FILE).is_file(), describe_absence());
     let backup = BackupDirectory::open(directory)?;
     let SavedCatalog {
-        time, mut state, ..
+        time,
+        kind,
+        mut state,
+        log_history,
+        ..
     } = backup
         .read_verified_catalog()?
         .with_context(describe_absence)?;
@@ -119,6 +125,7 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         format_unix_time(time)
     );
     let generation = state.generation();
+    let invited_edges = state.list_invited_edges(get_unix_time());
     // In an earlier format, the next commit would take the number of a lost generation.
     state.apply(Command::RaiseFormat(FormatVersion::LATEST))?;
     for name in arguments.revoke {
@@ -150,10 +157,12 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
     let blob_directory = config.data_directory.join("blobs");
     create_private_directory(&blob_directory)?;
     let store = BlobStore::open(blob_directory)?;
-    let is_catalog_only =
-        state.get_store_phase() == StorePhase::Bucket && backup.store.list().next().is_none();
+    let bucket_hint = match state.get_store_phase() {
+        StorePhase::Bucket => "pass --use-bucket if the site's bucket still has the content, ",
+        _ => "",
+    };
     let mut blobs = Vec::new();
-    if arguments.use_bucket || is_catalog_only {
+    if arguments.use_bucket || kind == BackupKind::CatalogOnly {
         check_bucket(&config, &state, time).await?;
         state.suspend_collection();
     } else {
@@ -173,8 +182,8 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
     warn_about_blobs(&state, &damaged, "is damaged or missing in the backup");
     ensure!(
         damaged.is_empty() || arguments.accept_data_loss,
-        "the site was not restored: {} files are damaged or missing; use another backup, or pass \
-         --accept-data-loss",
+        "the site was not restored: {} files are damaged or missing; {bucket_hint}use another \
+         backup, or pass --accept-data-loss",
         damaged.len()
     );
     state.clear_request_order();
@@ -191,6 +200,7 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
     let cluster_id = restore_catalog(
         &catalog_directory,
         state,
+        &log_history,
         &config.origins,
         &name,
         get_unix_time(),
@@ -206,6 +216,12 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         blobs.len() - damaged.len(),
         format_unix_time(time)
     );
+    if !invited_edges.is_empty() && !arguments.rehearsal {
+        print_outcome!(
+            "The join tokens of {} are cancelled; invite those edges again unless they have joined.",
+            invited_edges.join(", ")
+        );
+    }
     Ok(())
 }
 
@@ -320,7 +336,7 @@ fn copy_blobs(
     blobs: &[BlobRef],
     source: &BlobStore,
     target: &BlobStore,
-) -> io::Result<BTreeSet<BlobRef>> {
+) -> Result<BTreeSet<BlobRef>> {
     let progress = create_progress_bar("restoring", blobs.iter().map(|blob| blob.size).sum());
     let copy_batch = |batch: &[BlobRef]| {
         let (mut staged, mut damaged) = (Vec::new(), Vec::new());
@@ -332,9 +348,10 @@ fn copy_blobs(
                     Ok(()) => staged.push(writer.finish_durably()?),
                     // The error may be that of the write.
                     Err(ReadError::Io(error)) if source.verify_blob(blob).is_ok() => {
-                        return Err(error);
+                        return Err(error.into());
                     }
                     Err(error) => {
+                        check_read_permission(&source.get_path(blob))?;
                         splitkey_publisher::print_diagnostic!(
                             "warning: {:?}: {error}",
                             source.get_path(blob)
@@ -345,12 +362,12 @@ fn copy_blobs(
             }
             progress.inc(blob.size);
         }
-        target.commit(staged).map(|()| damaged)
+        Ok(target.commit(staged).map(|()| damaged)?)
     };
     let batches = pack::split_into_packs(blobs, |blob| *blob);
     let damaged = batches
         .into_par_iter()
         .map(copy_batch)
-        .collect::<io::Result<Vec<_>>>()?;
+        .collect::<Result<Vec<_>>>()?;
     Ok(damaged.into_iter().flatten().collect())
 }

@@ -36,11 +36,9 @@ impl EpochRecord {
         stored: Option<ClusterIdentity>,
         history: &LogHistory,
     ) -> Vec<Command> {
-        let mut commands = Vec::from_iter(
-            self.loss_time
-                .map(|time| Command::RecordHistoryLoss { time }),
-        );
-        commands.extend(self.raised_format.map(Command::RaiseFormat));
+        // The format comes first, because from format 8 a loss also ends the unused join tokens.
+        let mut commands = Vec::from_iter(self.raised_format.map(Command::RaiseFormat));
+        commands.extend((self.loss_time).map(|time| Command::RecordHistoryLoss { time }));
         let derived = derive_identity(history).filter(|_| self.raised_format.is_some());
         let identity = match (stored.or(derived), self.loss_time) {
             // A `restore` of release 0.4.0 has stored no identity, and stated no purpose.

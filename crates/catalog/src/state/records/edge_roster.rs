@@ -119,6 +119,25 @@ impl CatalogState {
         Err(Rejection::Refused(cause.into()))
     }
 
+    /// Returns the edges whose tokens are unused, and expire after the Unix time `time`.
+    pub fn list_invited_edges(&self, time: u64) -> Vec<String> {
+        let is_usable = |own: &Invitation| own.claimed_key.is_none() && own.expires_at > time;
+        (self.get_edge_roster().edges.iter())
+            .filter(|(_, record)| record.invitation.as_ref().is_some_and(is_usable))
+            .map(|(edge, _)| edge.clone())
+            .collect()
+    }
+
+    /// A lost history may have used or replaced any token. Its invitation stays, so that a repeated
+    /// `Invite` cannot renew it.
+    pub(in crate::state) fn expire_unused_tokens(&mut self) {
+        for edge in self.list_invited_edges(0) {
+            if let Some(invitation) = &mut self.modify_edge_record(edge).invitation {
+                invitation.expires_at = 0;
+            }
+        }
+    }
+
     pub(super) fn apply_roster_command(&mut self, command: RosterCommand) -> Outcome {
         match command {
             RosterCommand::RecordConnections(edges) => {

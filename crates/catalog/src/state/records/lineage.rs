@@ -64,6 +64,17 @@ impl CatalogState {
         self.site.min_date
     }
 
+    /// Returns the encoded log history of the backup from which this log was restored, or no bytes.
+    pub fn get_restored_log(&self) -> &[u8] {
+        (self.eighth_records.as_ref()).map_or(&[], |records| &records.restored_log)
+    }
+
+    /// For a state in format 8 with which another log starts.
+    pub(crate) fn set_restored_log(&mut self, log_history: Vec<u8>) {
+        let records = self.eighth_records.as_mut();
+        records.expect("the format has been raised").restored_log = Arc::new(log_history);
+    }
+
     fn find_nonce(&self, number: u64) -> Option<u128> {
         (self
             .get_history()

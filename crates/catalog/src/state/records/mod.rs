@@ -83,7 +83,10 @@ pub(super) struct Records {
 
 /// The records that catalog format 8 adds. Each field must be cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct EighthRecords {}
+pub(super) struct EighthRecords {
+    /// See [`CatalogState::get_restored_log`].
+    pub restored_log: Arc<Vec<u8>>,
+}
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]

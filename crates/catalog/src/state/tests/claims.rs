@@ -153,3 +153,11 @@ fn commit_that_requires_no_abort_is_prepared_and_repeatable_like_any_other() {
     state.apply(Command::Abort { id }).unwrap();
     assert_eq!(state.apply(commit), Ok(2));
 }
+
+#[test]
+fn loss_of_history_ends_claims() {
+    let mut state = build_state(&["d/a=1"]);
+    state.renew_claim_of(1, "d").unwrap();
+    (state.apply(Command::RecordHistoryLoss { time: NOW })).unwrap();
+    assert!(state.can_commit(2, "d/a=2", "d/a", true));
+}
