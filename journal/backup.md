@@ -48,3 +48,25 @@ In [format 7](catalog-on-disk.md) the snapshot was a stream of every page, which
 At first a page that the store had was not read, so a run could succeed and its restore fail ([L430](bugs/l430-backup-reuses-damaged-page.md)). Each run now reads
 all pages locally. After damage, `--verify` fills a new store, because one damaged page can hide others.
 A backup with content still lists every retained blob in memory, and makes one `stat` for each.
+
+## Proof of descent
+
+A run replaces the previous catalog, so it must know that the site has lost none of that state ([L608](bugs/l608-backup-erases-newer-blocks.md)).
+
+| Option | Result |
+|---|---|
+| Compare the commits, and each field that changes without one | Failed twice: the list missed new fields, and a later value proves nothing about an earlier one |
+| Only the log's history, and preserve the catalog otherwise | Safe, but a restore starts a new log. Every ordinary restore would leave a preserved catalog, its expired content and a daily warning |
+| **That, and a restored catalog holds the history of the log that it came from** | Chosen. It proves descent from the restored backup and from every earlier one of that log. After two restores in a row, the first log's catalog is preserved |
+
+The comparison of commits, settings and revocations stays, but only to refuse a run.
+
+## The kind of a backup
+
+| Option | Result |
+|---|---|
+| Infer it from an empty `blobs/` | Failed: [L602](bugs/l602-backup-kind-is-inferred.md) |
+| A marker file | Does not change atomically with the catalog, or follow a preserved one |
+| One kind for a directory's life | Refuses a change to full backups that release 0.5.0 allowed |
+| A byte after the log history | The first plan, on the wrong guess that 0.5.0 ignores trailing bytes |
+| **A tag in the catalog file, omitted before format 8 where the inference is right** | Chosen. Release 0.5.0 still restores a backup from the middle of an upgrade |
