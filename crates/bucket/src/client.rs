@@ -7,9 +7,9 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use object_store::{
-    GetOptions, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3, path::Path,
+    GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3, path::Path,
 };
 use splitkey_catalog::state::{BlobLocation, ObjectName, StoredObject};
 use splitkey_store::{Segment, VerifiedSegment};
@@ -25,9 +25,16 @@ use crate::{
 
 const MAX_THREAD_COUNT: usize = 8;
 const HEAD_CONCURRENCY: usize = 8;
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
+/// A GET without a reply is sent again after each of these times, and fails after the last. The earlier
+/// requests stay open, because the bucket may only be slow.
+const REPLY_DELAY_SECONDS: [u64; 4] = [2, 3, 5, 10];
+/// Counts the time in which a reply's body does not advance.
+const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only ends a reply that advances at a useless rate.
+const READ_TIMEOUT: Duration = Duration::from_mins(30);
 /// Less than the time after which a bucket counts as failing, so that a slow one stays so.
-const MARKER_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(50);
 
 /// TLS, signatures and verification take whole cores, which the control threads must not wait for.
@@ -89,14 +96,24 @@ impl Bucket {
         &self.0.client
     }
 
-    /// Tells whether no read has been answered for a few seconds.
+    /// Tells whether no read of an object has been answered for a few seconds.
     pub fn is_failing(&self) -> bool {
         self.0.health.is_failing(Instant::now())
     }
 
-    /// Tells whether [`Self::read_marker`] must be called to keep [`Self::is_failing`] accurate.
+    /// Tells whether [`Self::probe_object`] must be called to keep [`Self::is_failing`] accurate.
     pub fn needs_probe(&self) -> bool {
         self.0.health.needs_probe(Instant::now())
+    }
+
+    /// Makes the bucket count as failing unless a read of an object succeeds soon after `start_time`.
+    pub fn record_failure(&self, start_time: Instant) {
+        self.0.health.record_request(start_time);
+    }
+
+    /// Stands in for [`Self::probe_object`] where the bucket works but has no object to read.
+    pub fn record_success(&self) {
+        self.0.health.record_answer();
     }
 
     /// Tells whether a slow read may be sent a second time.
@@ -133,36 +150,80 @@ impl Bucket {
         result
     }
 
-    /// Returns `range` of the key `path`, or all of it. More than a part is never buffered.
-    async fn read_bytes(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
-        self.0.health.record_request(Instant::now());
+    /// Returns the head of the reply to a GET.
+    async fn request_object(&self, path: &Path, range: Option<Range<u64>>) -> Result<GetResult> {
         let options = GetOptions::new().with_range(range.clone());
-        let response = match self.0.client.get_opts(path, options).await {
-            Ok(response) => response,
+        match self.0.client.get_opts(path, options).await {
             // The library has no error of its own for a range past the end of a truncated object.
             Err(error @ object_store::Error::Generic { .. }) if let Some(range) = range => {
                 let size = self.0.client.head(path).await.map(|metadata| metadata.size);
-                return Err(match size {
+                Err(match size {
                     Ok(size) if size < range.end => {
                         BucketError::Damaged(format!("object {path} has only {size} bytes"))
                     }
                     _ => error.into(),
-                });
+                })
             }
-            Err(error) => return Err(error.into()),
-        };
+            result => Ok(result?),
+        }
+    }
+
+    async fn request_until_answered(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+    ) -> Result<GetResult> {
+        let mut requests = FuturesUnordered::new();
+        for delay in REPLY_DELAY_SECONDS.map(Duration::from_secs) {
+            requests.push(self.request_object(path, range.clone()));
+            if let Ok(Some(result)) = timeout(delay, requests.next()).await {
+                return result;
+            }
+        }
+        let cause = format!("{} requests for object {path} got no reply", requests.len());
+        Err(BucketError::Unavailable(cause))
+    }
+
+    /// Returns `range` of the key `path`, or all of it. More than a part is never buffered.
+    pub(crate) async fn read_bytes(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+        record_progress: impl Fn(),
+    ) -> Result<Bytes> {
+        let response = self.request_until_answered(path, range).await?;
         let length = response.range.end - response.range.start;
         let mut content = BytesMut::with_capacity(length.min(MAX_PART_SIZE) as usize);
         let mut chunks = response.into_stream();
-        while let Some(chunk) = chunks.try_next().await? {
-            self.0.health.record_answer();
-            if (content.len() + chunk.len()) as u64 > MAX_PART_SIZE {
+        let describe_stall = |_| BucketError::Unavailable(format!("object {path} has stalled"));
+        while let Some(chunk) =
+            (timeout(BODY_TIMEOUT, chunks.try_next()).await).map_err(describe_stall)??
+        {
+            record_progress();
+            // A redacted pack has one more byte.
+            if (content.len() + chunk.len()) as u64 > MAX_PART_SIZE + 1 {
                 return Err(BucketError::Damaged(format!("object {path} is too long")));
             }
             BYTES.with_label_values(&["get"]).inc_by(chunk.len() as u64);
             content.extend_from_slice(&chunk);
         }
         Ok(content.freeze())
+    }
+
+    /// Like [`Self::read_bytes`], for the part of an object. Only these reads show that the bucket works.
+    pub(crate) async fn read_part(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
+        let health = &self.0.health;
+        health.record_request(Instant::now());
+        (self.read_bytes(path, range, || health.record_answer())).await
+    }
+
+    /// Reads the first byte of `object`.
+    pub async fn probe_object(&self, object: ObjectName) -> Result<()> {
+        let path = self.0.url.format_part_key(object, 0);
+        self.run_operation("probe", PROBE_TIMEOUT, async move |bucket| {
+            bucket.read_part(&path, Some(0..1)).await.map(drop)
+        })
+        .await
     }
 
     pub async fn read_segment(
@@ -173,7 +234,7 @@ impl Bucket {
         let (part_index, range) = locate_segment(segment, location);
         let path = self.0.url.format_part_key(location.object, part_index);
         self.run_operation("get", READ_TIMEOUT, async move |bucket| {
-            let encoded = bucket.read_bytes(&path, Some(range)).await?;
+            let encoded = bucket.read_part(&path, Some(range)).await?;
             bucket.0.health.record_read();
             VerifiedSegment::decode(segment, &encoded).ok_or_else(|| {
                 let hash = segment.blob.hash;
@@ -187,7 +248,7 @@ impl Bucket {
     pub async fn read_pack(&self, object: StoredObject) -> Result<Vec<Option<VerifiedSegment>>> {
         let path = self.0.url.format_part_key(object.name, 0);
         self.run_operation("get", READ_TIMEOUT, async move |bucket| {
-            let content = match bucket.read_bytes(&path, None).await {
+            let content = match bucket.read_part(&path, None).await {
                 Err(BucketError::Damaged(_)) => Bytes::new(),
                 result => result?,
             };
@@ -229,7 +290,7 @@ impl Bucket {
     pub async fn read_part_sizes(&self, object: &StoredObject) -> Result<Vec<u64>> {
         let requests = (0..list_part_sizes(object).len() as u64).map(|part_index| {
             let path = self.0.url.format_part_key(object.name, part_index);
-            self.run_operation("head", READ_TIMEOUT, async move |bucket| {
+            self.run_operation("head", HEAD_TIMEOUT, async move |bucket| {
                 match bucket.0.client.head(&path).await {
                     Err(object_store::Error::NotFound { .. }) => Ok(0),
                     result => Ok(result?.size),
@@ -239,32 +300,6 @@ impl Bucket {
         (futures::stream::iter(Vec::from_iter(requests))
             .buffered(HEAD_CONCURRENCY)
             .try_collect())
-        .await
-    }
-
-    /// Returns the cluster epoch that was last written to the site's marker.
-    pub async fn read_marker(&self, marker: u64) -> Result<u64> {
-        let path = self.0.url.format_marker_key(marker);
-        self.run_operation("marker", MARKER_TIMEOUT, async move |bucket| {
-            let content = bucket.read_bytes(&path, None).await?;
-            (str::from_utf8(&content)
-                .ok()
-                .and_then(|text| text.trim_end().parse().ok()))
-            .ok_or_else(|| BucketError::Damaged(format!("object {path} holds no number")))
-        })
-        .await
-    }
-
-    pub async fn write_marker(&self, marker: u64, cluster_epoch: u64) -> Result<()> {
-        let path = self.0.url.format_marker_key(marker);
-        self.run_operation("marker", WRITE_TIMEOUT, async move |bucket| {
-            (bucket
-                .0
-                .client
-                .put(&path, format!("{cluster_epoch}\n").into()))
-            .await?;
-            Ok(())
-        })
         .await
     }
 }

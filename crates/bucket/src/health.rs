@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-/// After this time without an answer to any read, probes decide whether the bucket works.
+/// After this time without an answer to any read of an object, probes decide whether the bucket works.
 const PROBE_DELAY: Duration = Duration::from_millis(500);
 const FAILURE_DELAY: Duration = Duration::from_secs(2);
 

@@ -10,12 +10,15 @@ mod health;
 mod keys;
 pub mod layout;
 mod listing;
+mod metadata;
 mod metrics;
 mod redaction;
+pub mod samples;
 
 pub use access::{BucketAccess, BucketUrl};
 pub use client::{Bucket, BucketError};
 pub use collection::{Listing, MAX_DELETION_LENGTH};
+pub use metadata::MetadataKey;
 pub use metrics::register_metrics;
 
 /// Of the threads that send requests and parse replies.

@@ -24,7 +24,7 @@ pub(crate) static BYTES: LazyLock<IntCounterVec> = LazyLock::new(|| {
 
 /// Prometheus sees the first failures as an increase only if their series start at zero.
 pub fn register_metrics() {
-    for operation in ["get", "put", "head", "list", "delete", "marker"] {
+    for operation in ["get", "put", "head", "list", "delete", "marker", "probe"] {
         for result in ["ok", "damaged", "failed"] {
             REQUESTS.with_label_values(&[operation, result]);
         }

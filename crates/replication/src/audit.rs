@@ -12,6 +12,8 @@ const MIN_AUDIT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An early audit waits this many times as long as the previous audit took.
 const AUDIT_PAUSE_FACTOR: u32 = 4;
+/// The search for vanished files takes further slices for up to `publishing.audit_interval` divided by this.
+const SEARCH_TIME_DIVISOR: u32 = 10;
 
 /// Releases the uploads that were kept for a retry, so that any origin's audit can delete them.
 async fn abort_abandoned_publications(replicator: &Replicator) {
@@ -38,22 +40,56 @@ pub(super) fn prepare_deletion(
     })
 }
 
+/// Deletes the copies of `blobs` that the bucket replaces. Returns their number, and whether that is all.
+async fn delete_moved_blobs(
+    replicator: &Replicator,
+    blobs: Vec<BlobRef>,
+) -> anyhow::Result<(usize, bool)> {
+    let blob_count = blobs.len();
+    let (stored, auditor) = (replicator.secure_in_bucket(blobs).await, replicator.clone());
+    let is_complete = stored.len() == blob_count;
+    if stored.is_empty() {
+        return Ok((0, is_complete));
+    }
+    let deletion = replicator.run_blocking(move |inner| {
+        (inner.inventory).delete_moved_blobs(stored, || prepare_deletion(&auditor, None))
+    });
+    Ok((deletion.await?, is_complete))
+}
+
 /// Returns the number of deleted blobs. A full audit takes a new state for each slice of the store, so it
 /// never keeps a takedown waiting for long.
 async fn run_audits(replicator: &Replicator) -> anyhow::Result<usize> {
-    let mut total_count = 0;
-    loop {
+    let deadline = Instant::now() + replicator.0.config.audit_interval / SEARCH_TIME_DIVISOR;
+    let (mut total_count, mut has_kept_copies) = (0, false);
+    let result = loop {
         let auditor = replicator.clone();
         let audit = replicator.run_blocking(move |inner| {
-            let result = (inner.inventory).run_audit(|| prepare_deletion(&auditor, None));
-            (result, inner.inventory.is_full_audit_unfinished())
+            let inventory = &inner.inventory;
+            let result = inventory.run_audit(|| prepare_deletion(&auditor, None));
+            let is_unfinished = inventory.is_full_audit_unfinished()
+                || inventory.has_unexamined_blobs() && Instant::now() < deadline;
+            (result, inventory.take_moved_blobs(), is_unfinished)
         });
-        let (deleted_count, is_unfinished) = audit.await;
-        total_count += deleted_count?;
-        if !is_unfinished {
-            return Ok(total_count);
+        let (result, moved_blobs, is_unfinished) = audit.await;
+        match result {
+            Ok(deleted_count) => total_count += deleted_count,
+            Err(error) => break Err(error),
         }
+        let deletion = delete_moved_blobs(replicator, moved_blobs).await;
+        has_kept_copies |= !matches!(deletion, Ok((_, true)));
+        match deletion {
+            Ok((deleted_count, _)) => total_count += deleted_count,
+            Err(error) => break Err(error),
+        }
+        if !is_unfinished {
+            break Ok(total_count);
+        }
+    };
+    if has_kept_copies {
+        (replicator.run_blocking(|inner| inner.inventory.request_full_audit())).await;
     }
+    result
 }
 
 /// Also audits at once when disk space is short.

@@ -11,6 +11,8 @@ pub(super) const SLICE_LENGTH: usize = 1 << 17;
 pub(super) struct AuditCursor {
     pub released: Arc<ReleasedBlobs>,
     pub slice_length: usize,
+    /// The retained blobs of the last slice, whose copies go only once the bucket has shown its own.
+    pub moved_blobs: Vec<BlobRef>,
     /// Those that the current pass over the store has not listed yet.
     sections: Vec<StoreSection>,
     /// Set during a pass that stands in for unknown releases, so that it must not pause.
@@ -24,6 +26,7 @@ impl AuditCursor {
         Self {
             released,
             slice_length: SLICE_LENGTH,
+            moved_blobs: Vec::new(),
             sections: Vec::new(),
             is_pass_urgent: false,
             phase_version: 0,
@@ -45,6 +48,10 @@ impl AuditCursor {
 
     pub fn is_pass_urgent(&self) -> bool {
         self.is_pass_urgent
+    }
+
+    pub fn has_unexamined_blobs(&self) -> bool {
+        self.last_retained_blob.is_some()
     }
 
     /// Returns those that were released since the previous call. Must precede the audit's read barrier,

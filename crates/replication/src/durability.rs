@@ -61,6 +61,9 @@ impl Replicator {
             let blobs_to_upload = self.check_local_copies(blobs).await?;
             return Ok(CopyCheck { blobs_to_upload });
         }
+        if phase == StorePhase::Bucket {
+            (self.check_marker_not_missing()).map_err(RequestError::from_transient)?;
+        }
         // A move may end without a lifted blob, so only its copies at the move's target count.
         let is_lifted = |blob: &BlobRef| state.get_lifted_blobs().contains(blob);
         let (mut local_blobs, others): (Vec<_>, Vec<_>) = (blobs.iter().copied())

@@ -246,6 +246,11 @@ impl Inventory {
         self.audit_cursor.lock().is_pass_urgent()
     }
 
+    /// Tells whether the last audit has stopped within the retained blobs.
+    pub fn has_unexamined_blobs(&self) -> bool {
+        self.audit_cursor.lock().has_unexamined_blobs()
+    }
+
     /// Examines the released blobs and a slice of the others. Deletes those that no generation, publication
     /// or response refers to, returns their count, and finds retained ones whose files have vanished.
     /// `read_state` must be a linearizable read: its state then has every reservation made before the audit
@@ -383,18 +388,50 @@ impl Inventory {
         candidates.extend(released.iter().filter(|blob| self.store.has_copy(**blob)));
         candidates.sort_unstable();
         candidates.dedup();
-        // During a move, a copy stays although the bucket has one too. A copy that the move has left may be
-        // the last one of a blob whose object is damaged.
-        let is_last_copy = |blob: BlobRef| {
-            state.get_store_phase() == StorePhase::Bucket
-                && state.get_bucket().is_damaged(blob)
-                && !state.get_takedowns().contains(&blob)
-        };
-        candidates.retain(|blob| !retained.contains(*blob) && !is_last_copy(*blob));
+        // During a move, a copy stays although the bucket has one too.
+        candidates.retain(|blob| !retained.contains(*blob));
         let mut reserved = Vec::from_iter(iter_reserved_blobs(state).map(abbreviate_blob));
         reserved.sort_unstable();
         candidates.retain(|blob| reserved.binary_search(&abbreviate_blob(*blob)).is_err());
+        if state.get_store_phase() == StorePhase::Bucket && !candidates.is_empty() {
+            let retained = self.index.get_blobs(state)?;
+            (cursor.moved_blobs, candidates) =
+                (candidates.into_iter()).partition(|blob| retained.contains(*blob));
+        }
+        self.delete_blobs(candidates, state, cursor)
+    }
 
+    /// Returns the retained blobs that the last audit has found on the disk of a site that is in a bucket.
+    pub fn take_moved_blobs(&self) -> Vec<BlobRef> {
+        std::mem::take(&mut self.audit_cursor.lock().moved_blobs)
+    }
+
+    /// Deletes `blobs`, which were just found in the bucket, if the site still is there. Returns their count.
+    /// `read_state` is as for [`Self::run_audit`].
+    pub fn delete_moved_blobs(
+        &self,
+        mut blobs: Vec<BlobRef>,
+        read_state: impl FnOnce() -> anyhow::Result<CatalogState>,
+    ) -> anyhow::Result<usize> {
+        let cursor = self.audit_cursor.lock();
+        let delete = || {
+            let state = read_state()?;
+            let is_in_bucket = state.get_store_phase() == StorePhase::Bucket;
+            blobs.retain(|blob| is_in_bucket && state.get_bucket().has_intact_copy(*blob));
+            let deleted_count = self.delete_blobs(blobs, &state, &cursor)?;
+            self.store.erase_removed_blobs()?;
+            Ok(deleted_count)
+        };
+        self.run_with_protection(|| catch_read_error(delete)?)
+    }
+
+    /// Returns the number that it has deleted. The next audit examines the others again.
+    fn delete_blobs(
+        &self,
+        candidates: Vec<BlobRef>,
+        state: &CatalogState,
+        cursor: &AuditCursor,
+    ) -> io::Result<usize> {
         let (mut deleted_count, mut last_failure) = (0, None);
         for blob in candidates {
             self.store.check_ownership()?;

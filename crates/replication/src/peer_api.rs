@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use splitkey_catalog::state::Namespace;
 use splitkey_link::{
     Role,
     rpc::{Limits, Route, Rpc},
@@ -135,6 +136,23 @@ impl Rpc for CheckMarker {
     const ROUTE: Route = declare_route("/origin/store/check-marker");
     type Request = u64;
     type Reply = Option<String>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct NonceRequest {
+    pub marker: u64,
+    pub namespace: Namespace,
+    pub name_hash: u64,
+}
+
+/// Returns the nonce of another origin, as this origin's bucket has it. Fails unless that bucket has the marker.
+/// Release 0.5.0 lacks it.
+pub(super) struct ReadNonce;
+
+impl Rpc for ReadNonce {
+    const ROUTE: Route = declare_route("/origin/store/nonce");
+    type Request = NonceRequest;
+    type Reply = Option<u64>;
 }
 
 /// What an origin's responses and uploads need of the bucket.

@@ -64,7 +64,7 @@ impl Replicator {
         };
         let chunks = match (result, reader) {
             (Err(ReadError::Missing(_) | ReadError::Corrupt(_)), Some(reader)) => {
-                let content = reader.fetch_segment(segment).await;
+                let content = reader.fetch_unless_failing(segment).await;
                 content
                     .map(|content| content.encode().into())
                     .ok_or(ReadError::Missing(blob))

@@ -143,6 +143,10 @@ impl RemoteSource for PeerSource {
         .boxed()
     }
 
+    fn list_damaged_segments(&self, blob: BlobRef) -> BoxFuture<'_, Vec<Segment>> {
+        self.replicator.list_damaged_segments(blob).boxed()
+    }
+
     fn get_role(&self) -> SourceRole {
         self.replicator.0.bucket.get_source_role()
     }

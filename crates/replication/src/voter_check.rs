@@ -1,12 +1,12 @@
 //! Checks, before a membership change, that every retained blob is on a majority of the voters.
 //! Each origin reports what it lacks, so the cost does not grow with the site.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rustc_hash::FxHashSet;
-use splitkey_catalog::BlobCheckRequest;
+use splitkey_catalog::{BlobCheckRequest, CatalogState, state::StorePhase};
 use splitkey_store::BlobRef;
 use tokio::time::timeout;
 
@@ -23,12 +23,26 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The retained blobs that an origin lacks; `None` if they are too many to list.
 type Report = Option<FxHashSet<BlobRef>>;
 
-pub(super) async fn report_missing(replicator: &Replicator, generation: u64) -> Report {
+/// The end of a move makes the disks responsible for every blob without a new generation, so an origin that
+/// has not applied it would report nothing as missing.
+async fn wait_for_current_state(
+    replicator: &Replicator,
+    generation: u64,
+) -> Option<Arc<CatalogState>> {
     let mut states = replicator.0.catalog.subscribe();
-    states
+    let phase = (states
         .wait_for(|state| state.generation() >= generation)
-        .await
-        .ok()?;
+        .await)
+        .ok()?
+        .get_store_phase();
+    if phase != StorePhase::Local {
+        replicator.0.catalog.read_barrier().await.ok()?;
+    }
+    Some(replicator.get_applied_state())
+}
+
+pub(super) async fn report_missing(replicator: &Replicator, generation: u64) -> Report {
+    wait_for_current_state(replicator, generation).await?;
     // Examining millions of missing blobs again would take far longer than `REPORT_TIMEOUT`.
     let count_missing = replicator.run_blocking(|inner| inner.inventory.count_missing());
     if count_missing.await > MAX_REPORTED_BLOBS {
@@ -43,9 +57,7 @@ pub(super) async fn report_missing_part(
     generation: u64,
     part: u8,
 ) -> Report {
-    let mut states = replicator.0.catalog.subscribe();
-    let state = states.wait_for(|state| state.generation() >= generation);
-    let state = state.await.ok()?.clone();
+    let state = wait_for_current_state(replicator, generation).await?;
     let report =
         replicator.run_blocking(move |inner| inner.inventory.list_missing_part(&state, part));
     report.await.ok()

@@ -73,6 +73,7 @@ def test_audit_spares_the_local_copy_of_a_damaged_object():
         start_with_audits(holder)
         assert wait_until(lambda: cluster.measure_directory(holder, "blobs") < 8 * MIB, 60)
         cluster.wait_for_rounds(2)
-        assert IS_CONTROL or cluster.measure_directory(holder, "blobs") >= 3 * MIB, "the last copy was deleted"
+        is_kept = cluster.measure_directory(holder, "blobs") >= 3 * MIB
+        assert is_kept or server.find_keys(files["package"]), "the last copy was deleted"
         run_checked(cluster, "store move local")
         cluster.check_files(files)

@@ -15,7 +15,7 @@ from regressions.support.commands import run_logged
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("H604", xfail=True)
+@pytest.mark.bug("H604")
 def test_lost_marker_stops_site(tmp_path):
     files = {name: create_content(name, MIB) for name in ("a", "b", "c")}
     with S3Server() as server, BucketCluster(server) as cluster:

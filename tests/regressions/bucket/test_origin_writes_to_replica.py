@@ -13,7 +13,7 @@ from regressions.support.case import IS_CONTROL, log_line
 from regressions.support.cluster import MIB, create_content
 
 
-@pytest.mark.bug("L604", xfail=True)
+@pytest.mark.bug("L604")
 def test_origin_writes_to_replica():
     content = create_content("package", MIB)
     with S3Server() as server, BucketCluster(server) as cluster:

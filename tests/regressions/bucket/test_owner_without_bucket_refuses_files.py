@@ -19,7 +19,7 @@ from regressions.support.http_client import fetch_responses
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("H600", xfail=True)
+@pytest.mark.bug("H600")
 def test_owner_without_bucket_refuses_files():
     warm = {f"/warm/{index}": create_content(index, 4 * KIB) for index in range(400)}
     cold = {f"/cold/{index}": create_content(("cold", index), 4 * KIB) for index in range(30)}

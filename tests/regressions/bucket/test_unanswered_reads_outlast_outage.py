@@ -19,7 +19,7 @@ OUTAGE_SECONDS = 1
 RECOVERY_TIMEOUT = 20
 
 
-@pytest.mark.bug("H605", xfail=True)
+@pytest.mark.bug("H605")
 def test_unanswered_reads_outlast_outage():
     images = {f"image-{index}": create_content(index, 80 * MIB) for index in range(2)}
     with S3Server() as server, BucketCluster(server, 1) as cluster:

@@ -16,7 +16,7 @@ from regressions.support.commands import run_checked, run_logged
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("L601", xfail=True)
+@pytest.mark.bug("L601")
 def test_unreadable_object_is_never_replaced(tmp_path):
     content, tree = create_content("package", 300 * KIB), tmp_path / "tree"
     write_files(tree, {"package": content})

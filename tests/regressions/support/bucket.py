@@ -140,7 +140,8 @@ class FaultyRequestHandler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         operation = {"POST": "DELETE"}.get(self.command, self.command)
         operation = "MARKER" if "/site-" in self.path else "LIST" if "list-type" in self.path else operation
-        proxy.request_counts[operation] += 1
+        # An origin probes a failing bucket in the background, whatever its clients request.
+        proxy.request_counts["PROBE" if self.headers.get("Range") == "bytes=0-0" else operation] += 1
         fault = proxy.faults.get(operation, proxy.faults.get("*"))
         time.sleep(proxy.delay)
         if fault == "hold":

@@ -33,8 +33,8 @@ pub struct StoreConfig {
     /// that is taken down. A backup of only the catalog can be restored for this long.
     #[serde(with = "humantime_serde")]
     pub deletion_delay: Duration,
-    /// Bytes per second that scrubbing reads from the bucket. With zero it checks only that each object
-    /// exists with its size, since most buckets charge for each byte (journal/bucket.md).
+    /// Bytes per second that scrubbing reads from the bucket. It is low because most buckets charge for each
+    /// byte (journal/bucket.md). With zero it checks only that each object exists with its size.
     #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub scrub_rate: ByteSize,
 }
@@ -60,7 +60,7 @@ impl Default for StoreConfig {
             cache_size: ByteSize::gib(100),
             cache_disks: Vec::new(),
             deletion_delay: Duration::from_hours(72),
-            scrub_rate: ByteSize(0),
+            scrub_rate: ByteSize::kib(256),
         }
     }
 }

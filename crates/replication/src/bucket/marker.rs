@@ -1,68 +1,186 @@
-//! The site's marker object. By reading it, an origin knows that it has reached the site's bucket, that
-//! the bucket works, and that no later cluster has replaced its own.
+//! The site's marker. By reading it, an origin knows that it has reached the site's bucket or a copy of it,
+//! and that no other cluster has replaced its own.
 
-use std::{
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
-use splitkey_bucket::{Bucket, BucketError};
+use anyhow::{Context, anyhow, bail, ensure};
+use splitkey_bucket::{Bucket, MetadataKey};
 use splitkey_catalog::{CatalogState, state::StorePhase};
-use splitkey_link::wait_for_tick;
+use splitkey_link::{ClusterIdentity, wait_for_tick};
 
 use crate::Replicator;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "{url} is not this site's bucket: its object site-{marker:016x} is missing or wrong; if the \
+     bucket has lost its content, run `splitkey store move bucket` and publish again"
+)]
+pub(super) struct MissingMarker {
+    url: String,
+    marker: u64,
+}
+
 #[derive(Clone)]
 pub(super) struct MarkerCheck {
     marker: u64,
-    checked_at: Instant,
     pub error: Option<String>,
+    missing: Option<MissingMarker>,
+    /// The last that was read. It keeps a replaced cluster from taking the place of a lost one.
+    owner: Option<Rank>,
+}
+
+/// The replacement epoch and the epoch of a cluster, which order clusters as edges do.
+type Rank = [u64; 2];
+
+fn get_rank(identity: &ClusterIdentity) -> Rank {
+    [identity.replacement_epoch, identity.epoch]
+}
+
+/// What the marker's two objects have.
+#[derive(Clone, Copy)]
+struct MarkerContent {
+    epoch: Option<u64>,
+    owner: Option<Rank>,
+}
+
+impl MarkerContent {
+    /// Returns the epoch of a cluster that has taken the bucket from the one with `rank`.
+    fn find_successor(self, rank: Rank) -> Option<u64> {
+        match self.owner {
+            Some(owner @ [_, epoch]) if owner > rank => Some(epoch),
+            // Release 0.5.0 writes only its epoch.
+            owner => {
+                (self.epoch).filter(|epoch| *epoch > rank[1].max(owner.unwrap_or_default()[1]))
+            }
+        }
+    }
+}
+
+async fn read_numbers<const COUNT: usize>(
+    bucket: &Bucket,
+    key: MetadataKey,
+) -> anyhow::Result<Option<[u64; COUNT]>> {
+    (bucket.read_metadata(key).await)
+        .map_err(|cause| anyhow!("cannot read {}: {cause}", bucket.get_url()))
+}
+
+fn get_marker(state: &CatalogState) -> anyhow::Result<u64> {
+    (state.get_bucket().get_summary().marker).context("the site has no bucket")
+}
+
+fn get_site_identity(state: &CatalogState) -> Option<&ClusterIdentity> {
+    (state.get_cluster_identity()).filter(|identity| !identity.is_rehearsal)
 }
 
 impl Replicator {
-    /// Returns the cluster epoch in `marker`.
-    pub(super) async fn read_marker(&self, marker: u64) -> anyhow::Result<u64> {
+    /// Fails with [`MissingMarker`] if the bucket has nothing of the site.
+    async fn read_marker_content(&self, marker: u64) -> anyhow::Result<MarkerContent> {
         let bucket = self.0.bucket.get_bucket()?;
-        bucket.read_marker(marker).await.map_err(|error| match error {
-            BucketError::Damaged(_) => anyhow!(
-                "{} is not this site's bucket: its object site-{marker:016x} is missing or wrong",
-                bucket.get_url()
-            ),
-            BucketError::Unavailable(cause) => anyhow!("cannot read {}: {cause}", bucket.get_url()),
-        })
+        let (epoch, owner) = tokio::try_join!(
+            read_numbers(bucket, MetadataKey::Marker(marker)),
+            read_numbers(bucket, MetadataKey::Owner(marker))
+        )?;
+        if epoch.is_none()
+            && owner.is_none()
+            && !bucket.has_any_object(&self.choose_samples().await).await?
+        {
+            let url = bucket.get_url().to_string();
+            bail!(MissingMarker { url, marker });
+        }
+        let epoch = epoch.map(|[epoch]| epoch);
+        Ok(MarkerContent { epoch, owner })
     }
 
-    /// Reads the site's marker now and returns its cluster epoch, which it first raises to this cluster's.
-    pub(super) async fn check_marker(&self, state: &CatalogState) -> anyhow::Result<u64> {
-        let marker = (state.get_bucket().get_summary().marker).context("the site has no bucket")?;
-        let result = self.read_marker(marker).await;
+    /// Fails unless this origin reaches the bucket with `marker`, or a copy of it.
+    pub(super) async fn read_marker(&self, marker: u64) -> anyhow::Result<()> {
+        self.read_marker_content(marker).await.map(drop)
+    }
+
+    /// Makes this cluster the owner of the bucket, unless it is a rehearsal.
+    pub(super) async fn write_marker(&self, state: &CatalogState) -> anyhow::Result<()> {
+        if let Some(identity) = get_site_identity(state) {
+            let (bucket, marker) = (self.0.bucket.get_bucket()?, get_marker(state)?);
+            // In the other order, a crash could leave a replaced cluster's epoch without its rank.
+            (bucket.write_metadata(MetadataKey::Marker(marker), &[identity.epoch])).await?;
+            (bucket.write_metadata(MetadataKey::Owner(marker), &get_rank(identity))).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the bucket from a replaced cluster of release 0.5.0 that has since raised the marker's epoch. The
+    /// marker cannot tell that from a later replacement, so only an operator's command does this.
+    pub(super) async fn override_marker_epoch(&self, state: &CatalogState) -> anyhow::Result<()> {
+        if let Some(identity) = get_site_identity(state)
+            && identity.replacement_epoch > 0
+            && let rank = get_rank(identity)
+            && let Some(marker) = state.get_bucket().get_summary().get_binding_marker()
+            && let content = self.read_marker_content(marker).await?
+            && content.owner <= Some(rank)
+            && content.find_successor(rank).is_some()
+        {
+            self.write_marker(state).await?;
+        }
+        Ok(())
+    }
+
+    fn record_marker_check(
+        &self,
+        marker: u64,
+        result: &anyhow::Result<MarkerContent>,
+    ) -> MarkerCheck {
+        let mut last_check = self.0.bucket.marker_check.lock();
+        let previous = last_check.take().filter(|check| check.marker == marker);
+        let error = result.as_ref().err();
         let check = MarkerCheck {
             marker,
-            checked_at: Instant::now(),
-            error: result.as_ref().err().map(|error| format!("{error:#}")),
+            error: error.map(|error| format!("{error:#}")),
+            missing: error.and_then(|error| error.downcast_ref().cloned()),
+            owner: (result.as_ref().ok().and_then(|content| content.owner))
+                .or(previous.as_ref().and_then(|check| check.owner)),
         };
-        let previous = self.0.bucket.marker_check.lock().replace(check.clone());
-        match (previous.and_then(|check| check.error), check.error) {
+        match (previous.and_then(|check| check.error), &check.error) {
             (None, Some(error)) => tracing::error!("{error}"),
             (Some(_), None) => tracing::info!("the bucket works again"),
             _ => {}
         }
-        let stored_epoch = result?;
-        match state.get_cluster_identity() {
-            Some(identity) if !identity.is_rehearsal && identity.epoch > stored_epoch => {
-                (self
-                    .0
-                    .bucket
-                    .get_bucket()?
-                    .write_marker(marker, identity.epoch))
-                .await?;
-                Ok(identity.epoch)
-            }
-            _ => Ok(stored_epoch),
+        last_check.insert(check).clone()
+    }
+
+    /// Reads the site's marker now. Returns the epoch of the cluster that has replaced this one, if any.
+    /// Otherwise it writes a marker that is lost, or is that of an earlier cluster.
+    pub(super) async fn check_marker(&self, state: &CatalogState) -> anyhow::Result<Option<u64>> {
+        let (marker, started_at) = (get_marker(state)?, Instant::now());
+        let result = self.read_marker_content(marker).await;
+        let check = self.record_marker_check(marker, &result);
+        if check.missing.is_some() {
+            self.0.bucket.unchecked_objects.reset(state);
+        }
+        if result.is_err() {
+            self.0.bucket.get_bucket()?.record_failure(started_at);
+        }
+        let (content, identity) = (result?, state.get_cluster_identity());
+        let rank = identity.map(get_rank).unwrap_or_default();
+        let owner = check.owner;
+        let successor = MarkerContent { owner, ..content }.find_successor(rank);
+        if successor.is_none()
+            && (content.epoch, content.owner) != (Some(rank[1]), Some(rank))
+            && let Err(error) = self.write_marker(state).await
+        {
+            // A full bucket must stay collectable. Its fence matters only while the marker is another cluster's.
+            ensure!(content.epoch.is_none_or(|epoch| epoch == rank[1]), error);
+        }
+        Ok(successor)
+    }
+
+    /// Fails if the last check has found nothing of the site in the bucket.
+    pub(crate) fn check_marker_not_missing(&self) -> anyhow::Result<()> {
+        let check = self.0.bucket.marker_check.lock();
+        match check.as_ref().and_then(|check| check.missing.clone()) {
+            Some(error) => Err(error.into()),
+            None => Ok(()),
         }
     }
 
@@ -76,6 +194,22 @@ impl Replicator {
         if !check.is_some_and(|check| Some(check.marker) == marker && check.error.is_none()) {
             self.check_marker(state).await?;
         }
+        self.check_shared_bucket(state).await?;
+        self.0.bucket.get_bucket()
+    }
+
+    /// Fails if the bucket belongs to another cluster, or is only a copy of the site's.
+    pub(super) async fn get_owned_bucket(&self, state: &CatalogState) -> anyhow::Result<&Bucket> {
+        ensure!(
+            get_site_identity(state).is_some() || !state.is_collection_suspended(),
+            "a rehearsal never deletes from the site's bucket"
+        );
+        if let Some(epoch) = self.check_marker(state).await? {
+            bail!("a cluster with the later epoch {epoch} uses the bucket");
+        }
+        // A full bucket refuses the nonce, and must stay collectable.
+        let _ = self.check_shared_bucket(state).await;
+        self.0.bucket.replica_check.check_not_refuted()?;
         self.0.bucket.get_bucket()
     }
 
@@ -87,59 +221,55 @@ impl Replicator {
         ensure!(!state.is_collection_suspended(), "collection is suspended");
         self.get_owned_bucket(state).await
     }
-
-    /// Fails if the bucket belongs to another cluster.
-    pub(super) async fn get_owned_bucket(&self, state: &CatalogState) -> anyhow::Result<&Bucket> {
-        let is_rehearsal =
-            (state.get_cluster_identity()).is_some_and(|identity| identity.is_rehearsal);
-        ensure!(
-            !(is_rehearsal && state.is_collection_suspended()),
-            "a rehearsal never deletes from the site's bucket"
-        );
-        let stored_epoch = self.check_marker(state).await?;
-        ensure!(
-            (state.get_cluster_identity()).is_some_and(|identity| identity.epoch >= stored_epoch),
-            "a cluster with the later epoch {stored_epoch} uses the bucket"
-        );
-        self.0.bucket.get_bucket()
-    }
 }
 
 pub(super) fn is_bucket_in_use(state: &CatalogState) -> bool {
     state.get_store_phase() != StorePhase::Local
 }
 
-pub(super) async fn follow_source_role(replicator: Replicator) {
-    let store = &replicator.0.bucket;
+pub(super) async fn check_marker_periodically(replicator: Replicator) {
+    let (store, mut next_check_at) = (&replicator.0.bucket, Instant::now());
     loop {
         replicator.wait_for_state(is_bucket_in_use).await;
-        store.is_in_use.store(true, Relaxed);
-        while let phase = replicator.get_applied_state().get_store_phase()
-            && phase != StorePhase::Local
-        {
-            (store.is_only_store).store(phase == StorePhase::Bucket, Relaxed);
-            let is_failing = store.bucket.as_ref().is_none_or(Bucket::is_failing);
-            store.is_failing.store(is_failing, Relaxed);
-            wait_for_tick(TICK_INTERVAL).await;
+        let has_failed =
+            (store.marker_check.lock().as_ref()).is_none_or(|check| check.error.is_some());
+        if has_failed || Instant::now() >= next_check_at {
+            next_check_at = Instant::now() + CHECK_INTERVAL;
+            let state = replicator.get_applied_state();
+            if replicator.check_marker(&state).await.is_ok() {
+                let _ = replicator.update_unchecked_objects(&state).await;
+                if !store.replica_check.is_proved() {
+                    let _ = replicator.check_shared_bucket(&state).await;
+                }
+            }
         }
-        store.is_only_store.store(false, Relaxed);
-        store.is_in_use.store(false, Relaxed);
+        wait_for_tick(TICK_INTERVAL).await;
     }
 }
 
-pub(super) async fn check_marker_periodically(replicator: Replicator) {
-    let store = &replicator.0.bucket;
-    loop {
-        replicator.wait_for_state(is_bucket_in_use).await;
-        let check = store.marker_check.lock().clone();
-        if check.is_none_or(|check| {
-            check.error.is_some() || check.checked_at.elapsed() >= CHECK_INTERVAL
-        }) || store.bucket.as_ref().is_some_and(Bucket::needs_probe)
-        {
-            let _ = replicator
-                .check_marker(&replicator.get_applied_state())
-                .await;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replacement_outranks_a_later_recovery_of_the_former_cluster() {
+        let (former, site, recovered_former, recovered_site) = ([0, 0], [5, 5], [0, 9], [5, 7]);
+        for (epoch, owner, rank, expected) in [
+            (Some(5), Some(site), former, Some(5)),
+            (Some(5), Some(site), recovered_former, Some(5)),
+            (Some(9), Some(recovered_former), site, None),
+            (Some(7), Some(recovered_site), site, Some(7)),
+            (None, Some(site), former, Some(5)),
+            (None, None, site, None),
+            // These epochs are from release 0.5.0.
+            (Some(5), None, former, Some(5)),
+            (Some(5), Some(former), former, Some(5)),
+            (Some(0), None, site, None),
+        ] {
+            assert_eq!(
+                MarkerContent { epoch, owner }.find_successor(rank),
+                expected
+            );
         }
-        wait_for_tick(TICK_INTERVAL).await;
     }
 }

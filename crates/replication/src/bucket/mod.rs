@@ -4,13 +4,17 @@ mod collection;
 mod config;
 mod damage;
 mod delegation;
+mod health;
+mod local_copies;
 mod marker;
 mod moves;
 mod owners;
 mod reads;
+mod replicas;
 mod report;
 mod routes;
 mod scrub;
+mod unchecked_objects;
 mod uploads;
 mod writer;
 
@@ -35,7 +39,10 @@ use splitkey_catalog::{
 use splitkey_store::{SegmentCache, SourceRole};
 
 pub use self::config::StoreConfig;
-use self::{marker::MarkerCheck, owners::Owners, uploads::Uploads, writer::OpenEpochs};
+use self::{
+    damage::Examinations, marker::MarkerCheck, owners::Owners, replicas::ReplicaCheck,
+    unchecked_objects::UncheckedObjects, uploads::Uploads, writer::OpenEpochs,
+};
 use super::{Replicator, admin::RequestError};
 
 /// What an origin has of the bucket, which is nothing without `store.url`.
@@ -49,6 +56,9 @@ pub struct BucketStore {
     is_only_store: AtomicBool,
     is_failing: AtomicBool,
     marker_check: Mutex<Option<MarkerCheck>>,
+    replica_check: ReplicaCheck,
+    examinations: Examinations,
+    unchecked_objects: UncheckedObjects,
     owners: Owners,
     uploads: Uploads,
     open_epochs: OpenEpochs,
@@ -82,6 +92,9 @@ impl BucketStore {
             is_only_store: false.into(),
             is_failing: false.into(),
             marker_check: Mutex::default(),
+            replica_check: ReplicaCheck::default(),
+            examinations: Examinations::default(),
+            unchecked_objects: UncheckedObjects::default(),
             owners: Owners::new(region),
             uploads: Uploads::default(),
             open_epochs: OpenEpochs::default(),
@@ -110,13 +123,16 @@ impl BucketStore {
 
 pub(super) fn list_tasks(replicator: &Replicator) -> Vec<BoxFuture<'static, ()>> {
     vec![
-        marker::follow_source_role(replicator.clone()).boxed(),
+        health::follow_source_role(replicator.clone()).boxed(),
+        health::probe_periodically(replicator.clone()).boxed(),
         marker::check_marker_periodically(replicator.clone()).boxed(),
         delegation::delegate_periodically(replicator.clone()).boxed(),
         collection::purge_periodically(replicator.clone()).boxed(),
         collection::collect_periodically(replicator.clone()).boxed(),
         collection::sweep_periodically(replicator.clone()).boxed(),
         scrub::scrub_periodically(replicator.clone()).boxed(),
+        scrub::verify_periodically(replicator.clone()).boxed(),
+        damage::recheck_periodically(replicator.clone()).boxed(),
         moves::run_moves(replicator.clone()).boxed(),
         report::update_metrics_periodically(replicator.clone()).boxed(),
     ]

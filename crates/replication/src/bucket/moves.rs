@@ -1,7 +1,7 @@
-//! Moves a running site's content to the bucket, and back. The leader does the work, and keeps no state
-//! of its own, so a move continues after any restart.
+//! Moves a running site's content to the bucket, and back. The leader does the work. A move
+//! continues after any restart, which repeats only the reading back.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -12,15 +12,20 @@ use splitkey_admin_api::{
     pack,
     publishing::get_unix_time,
 };
-use splitkey_bucket::Bucket;
+use splitkey_bucket::{Bucket, MetadataKey};
 use splitkey_catalog::{
     CatalogState,
-    state::{BucketCommand, FormatVersion, StorePhase, StoredObject},
+    state::{BucketCommand, FormatVersion, ObjectId, StorePhase, StoredObject},
 };
 use splitkey_store::{BlobRef, BlobStore, Segment};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{damage::list_absent_segments, wrap_command, writer::ObjectWriter};
+use super::{
+    damage::{is_object_intact, list_absent_segments},
+    marker::MissingMarker,
+    wrap_command,
+    writer::{ObjectWriter, UploadScope},
+};
 use crate::{Replicator, admin::RequestError, peer_api::CheckMarker};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -28,7 +33,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PAUSE_FACTOR: u32 = 10;
 const BATCH_CONCURRENCY: usize = 4;
 const REQUEST_COUNT: usize = 4;
+/// The objects that are read back at once.
+const VERIFICATION_CONCURRENCY: usize = 8;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOSS_MESSAGE: &str = "the bucket has lost an object that it had just stored, or changed it";
 
 /// An origin has answered that it cannot use the bucket, which an operator must correct.
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +89,9 @@ impl Replicator {
             .require_format(FormatVersion::SEVENTH)
             .await?;
         let state = self.0.catalog.read_barrier().await?;
+        if target == StoreKind::Bucket {
+            self.accept_emptied_bucket(&state).await?;
+        }
         if target.get_phases().contains(&state.get_store_phase()) {
             return Ok(state.get_bucket().get_summary().phase_version);
         }
@@ -98,12 +109,8 @@ impl Replicator {
                     .context("the cluster has no identity yet")?;
                 // With a fixed name, attempts at two origins could write it to two different buckets.
                 let marker = rand::random();
-                (self
-                    .0
-                    .bucket
-                    .get_bucket()?
-                    .write_marker(marker, identity.epoch))
-                .await?;
+                let bucket = self.0.bucket.get_bucket()?;
+                (bucket.write_metadata(MetadataKey::Marker(marker), &[identity.epoch])).await?;
                 marker
             }
         };
@@ -124,6 +131,33 @@ impl Replicator {
             "another move has intervened"
         );
         Ok(summary.phase_version)
+    }
+
+    /// Writes the marker to a bucket that has nothing of the site, unless another origin's bucket has it.
+    async fn accept_emptied_bucket(&self, state: &CatalogState) -> anyhow::Result<()> {
+        // A site on local disks stays bound to its bucket until it has deleted its objects there.
+        let may_replace =
+            state.get_store_phase() != StorePhase::Local || state.is_collection_suspended();
+        if may_replace
+            && let Some(marker) = state.get_bucket().get_summary().get_binding_marker()
+            && let Err(error) = self.check_marker(state).await
+            && error.is::<MissingMarker>()
+        {
+            for peer in self.list_peers() {
+                let request = self.0.control_client.invoke(CheckMarker, &peer, &marker);
+                match timeout(CHECK_TIMEOUT, request).await {
+                    Ok(Ok(Some(_))) => {}
+                    Ok(Ok(None)) => bail!(AccessError {
+                        origin: self.0.name.clone(),
+                        cause: format!("{error:#}")
+                    }),
+                    _ => bail!("{} does not answer", peer.name),
+                }
+            }
+            self.mark_all_objects_unchecked(state).await?;
+            self.write_marker(state).await?;
+        }
+        Ok(())
     }
 
     /// Fails if an origin cannot read `marker` or, if `needs_all`, does not answer.
@@ -152,22 +186,18 @@ impl Replicator {
     }
 
     /// Like [`Self::record_objects`], for content whose other copies will be deleted and that no publisher
-    /// is about to upload again.
+    /// is about to upload again. It reads each object back first.
     pub(super) async fn record_checked_objects(
         &self,
         bucket: &Bucket,
         objects: Vec<StoredObject>,
     ) -> anyhow::Result<()> {
         let checks = Vec::from_iter(objects.iter().map(|object| async move {
-            let sizes = bucket.read_part_sizes(object).await?;
-            ensure!(
-                list_absent_segments(object, |index| sizes[index as usize]).is_empty(),
-                "the bucket has lost an object that it had just stored"
-            );
+            ensure!(is_object_intact(bucket, object).await?, LOSS_MESSAGE);
             Ok(())
         }));
         (futures::stream::iter(checks)
-            .buffer_unordered(4 * REQUEST_COUNT)
+            .buffer_unordered(VERIFICATION_CONCURRENCY)
             .try_collect::<()>())
         .await?;
         Ok(self.record_objects(objects).await?)
@@ -182,6 +212,38 @@ impl Replicator {
         if blobs.is_empty() {
             return Ok(blobs);
         }
+        let (scope, objects, unread) = self.write_copies(blobs, needs_all).await?;
+        (self.record_checked_objects(&scope.bucket, objects).await)
+            .map_err(RequestError::from_transient)?;
+        Ok(unread)
+    }
+
+    /// Like [`Self::copy_to_bucket`], but it checks only sizes and leaves the reading to [`Self::verify_move`].
+    async fn copy_batch_of_move(&self, blobs: Vec<BlobRef>) -> anyhow::Result<()> {
+        let (scope, objects, unread) = self.write_copies(blobs, false).await?;
+        let checks = Vec::from_iter(objects.iter().map(|object| async {
+            let sizes = scope.bucket.read_part_sizes(object).await?;
+            let absent = list_absent_segments(object, |index| sizes[index as usize]);
+            ensure!(absent.is_empty(), LOSS_MESSAGE);
+            Ok(())
+        }));
+        (futures::stream::iter(checks)
+            .buffer_unordered(4 * REQUEST_COUNT)
+            .try_collect::<()>())
+        .await?;
+        self.record_objects(objects).await?;
+        match unread.first() {
+            Some(blob) => bail!("no reachable origin holds blob {}", blob.hash),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the new objects, which must be recorded while the scope is open, and the unread blobs.
+    async fn write_copies(
+        &self,
+        blobs: Vec<BlobRef>,
+        needs_all: bool,
+    ) -> Result<(Arc<UploadScope>, Vec<StoredObject>, Vec<BlobRef>), RequestError> {
         let (scope, store) = (self.open_upload_scope().await?, self.0.store.clone());
         let mut writer = ObjectWriter::new(scope.clone(), REQUEST_COUNT);
         let copy = pack::spawn_transfer(move || {
@@ -195,9 +257,7 @@ impl Replicator {
             Ok((writer.finish()?, unread))
         });
         let (objects, unread) = copy.await??;
-        (self.record_checked_objects(&scope.bucket, objects).await)
-            .map_err(RequestError::from_transient)?;
-        Ok(unread)
+        Ok((scope, objects, unread))
     }
 
     /// Stores on this origin's disk those of `blobs` that the bucket has, if the site is moving back.
@@ -302,21 +362,64 @@ impl Replicator {
         outcome
     }
 
+    /// Reads back the objects of `state` that are not in `verified`, and adds them to it. Returns false if it
+    /// has recorded damage, which the next pass repairs from the origins' disks.
+    async fn verify_move(
+        &self,
+        state: Arc<CatalogState>,
+        verified: &mut BTreeSet<ObjectId>,
+    ) -> anyhow::Result<bool> {
+        let listed_state = state.clone();
+        let listing = self.run_blocking(move |_| {
+            Vec::from_iter(listed_state.get_bucket().iter_objects(0).map(|object| {
+                (
+                    object.name.id,
+                    object.members.len() as u64,
+                    object.get_content_size(),
+                )
+            }))
+        });
+        let (mut objects, progress) = (listing.await, &self.0.bucket.move_progress);
+        objects.retain(|(id, ..)| !verified.contains(id));
+        *progress.lock() = Some(MoveProgress {
+            remaining_blob_count: objects.iter().map(|(_, count, _)| count).sum(),
+            remaining_bytes: objects.iter().map(|(.., size)| size).sum(),
+            obstacle: Some("the objects are being read back".into()),
+        });
+        let mut results = futures::stream::iter(objects)
+            .map(|item| {
+                let state = state.clone();
+                async move {
+                    let object = self.run_blocking(move |_| state.get_bucket().get_object(item.0));
+                    let object = object.await.expect("the state has listed it");
+                    anyhow::Ok((item, self.verify_object(&object).await?.is_empty()))
+                }
+            })
+            .buffer_unordered(VERIFICATION_CONCURRENCY);
+        let mut are_all_intact = true;
+        while let Some(((id, count, size), is_intact)) = results.try_next().await? {
+            verified.insert(id);
+            are_all_intact &= is_intact;
+            if let Some(progress) = &mut *progress.lock() {
+                progress.remaining_blob_count -= count;
+                progress.remaining_bytes -= size;
+            }
+        }
+        Ok(are_all_intact)
+    }
+
     /// Every commit since the move began has put its own blobs at the target. A blob that is lifted after
     /// this pass has read the state stays unconfirmed until it is at the target too.
-    async fn run_move_pass(&self) -> anyhow::Result<()> {
+    async fn run_move_pass(&self, verified: &mut BTreeSet<ObjectId>) -> anyhow::Result<()> {
         let state = Arc::new(CatalogState::clone(&*self.0.catalog.read_barrier().await?));
         let marker = state.get_bucket().get_summary().marker.unwrap_or_default();
         match state.get_store_phase() {
             StorePhase::MovingToBucket => {
-                let copy = |blobs| async move {
-                    match self.copy_to_bucket(blobs, false).await?.first() {
-                        Some(blob) => bail!("no reachable origin holds blob {}", blob.hash),
-                        None => Ok(()),
-                    }
-                };
+                let copy = |blobs| self.copy_batch_of_move(blobs);
                 // A pass may take days, and an object that is damaged meanwhile still has its local copies.
-                if self.move_blobs(state.clone(), copy).await? > 0 {
+                if self.move_blobs(state.clone(), copy).await? > 0
+                    || !self.verify_move(state.clone(), verified).await?
+                {
                     return Ok(());
                 }
                 Ok(self
@@ -369,10 +472,16 @@ fn is_moving(state: &CatalogState) -> bool {
 
 pub(super) async fn run_moves(replicator: Replicator) {
     let progress = &replicator.0.bucket.move_progress;
+    let mut verified = BTreeSet::new();
     loop {
-        if !is_moving(&replicator.get_applied_state()) || !replicator.is_bucket_worker() {
+        let state = replicator.get_applied_state();
+        if !is_moving(&state) || !replicator.is_bucket_worker() {
             *progress.lock() = None;
         }
+        if state.get_store_phase() != StorePhase::MovingToBucket {
+            verified.clear();
+        }
+        drop(state);
         replicator.wait_for_state(is_moving).await;
         let (started_at, version) = (
             Instant::now(),
@@ -397,7 +506,7 @@ pub(super) async fn run_moves(replicator: Replicator) {
         tokio::select! {
             biased;
             () = wait_until_superseded => {}
-            result = replicator.run_move_pass() => if let Err(error) = result {
+            result = replicator.run_move_pass(&mut verified) => if let Err(error) = result {
                 tracing::warn!("the move of the site's content is not finished: {error:#}");
                 progress.lock().get_or_insert_default().obstacle = Some(format!("{error:#}"));
                 sleep((PAUSE_FACTOR * started_at.elapsed()).min(CHECK_TIMEOUT)).await;

@@ -3,14 +3,17 @@
 use std::{collections::BTreeMap, ops::Range, pin::pin, time::Duration};
 
 use futures::future::{join_all, select_ok};
-use splitkey_bucket::{Bucket, BucketError};
+use splitkey_bucket::{
+    Bucket, BucketError,
+    layout::{list_part_segments, locate_segment},
+};
 use splitkey_catalog::{
     ReadError, catch_read_error, read_cached,
-    state::{BlobLocation, StorePhase},
+    state::{BlobLocation, BucketState, StorePhase},
 };
 use splitkey_link::{Endpoint, rpc};
 use splitkey_store::{BlobRef, CacheClass, Segment, SourceRole, VerifiedSegment};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Replicator,
@@ -117,57 +120,103 @@ impl Replicator {
         }
     }
 
-    /// A response may still read a replaced file that a move has left on the origins' disks.
+    /// A response may still read a replaced file that a move has left on the origins' disks. They also keep
+    /// their copies of a damaged blob.
     pub(crate) async fn is_only_in_bucket(&self, blob: BlobRef) -> bool {
         self.get_applied_state().get_store_phase() == StorePhase::Bucket
-            && !matches!(self.find_location(blob).await, Ok(None))
+            && (self
+                .read_bucket_state(move |bucket| bucket.has_intact_copy(blob))
+                .await)
+                .unwrap_or(true)
+    }
+
+    /// Returns the segments of the part of `blob` that the catalog records as damaged.
+    pub(crate) async fn list_damaged_segments(&self, blob: BlobRef) -> Vec<Segment> {
+        let search = self.read_bucket_state(move |bucket| {
+            Some((
+                bucket.get_damaged_segment(blob)?,
+                bucket.get_location(blob)?,
+            ))
+        });
+        let Ok(Some((segment, location))) = search.await else {
+            return Vec::new();
+        };
+        let others = list_part_segments(blob, locate_segment(segment, location).0);
+        Vec::from_iter(
+            [segment]
+                .into_iter()
+                .chain(others.filter(|other| *other != segment)),
+        )
     }
 
     /// An unreadable page must fail the fetch instead of unwinding through all that wait for it.
-    async fn find_location(&self, blob: BlobRef) -> Result<Option<BlobLocation>, ReadError> {
+    async fn read_bucket_state<T: Send + 'static>(
+        &self,
+        read: impl Fn(&BucketState) -> T + Send + 'static,
+    ) -> Result<T, ReadError> {
         let state = self.get_applied_state();
-        match read_cached(|| state.get_bucket().get_location(blob)) {
-            Ok(location) => Ok(location),
+        match read_cached(|| read(state.get_bucket())) {
+            Ok(value) => Ok(value),
             Err(_) => {
-                (self.run_blocking(move |_| {
-                    catch_read_error(|| state.get_bucket().get_location(blob))
-                }))
-                .await
+                (self.run_blocking(move |_| catch_read_error(|| read(state.get_bucket())))).await
             }
         }
     }
 
     async fn fetch_from_bucket(&self, segment: Segment) -> Option<VerifiedSegment> {
-        let bucket = self.0.bucket.bucket.as_ref()?;
+        let (bucket, blob) = (self.0.bucket.bucket.as_ref()?, segment.blob);
         let fetch = async {
             // The location at which the previous attempt, before a barrier, found no intact copy.
-            let mut failed_location = None;
-            loop {
-                let location = self.find_location(segment.blob).await.ok()?;
+            let (mut failed_location, started_at) = (None, Instant::now());
+            while started_at.elapsed() < FETCH_TIMEOUT {
+                let search = self.read_bucket_state(move |bucket| {
+                    (bucket.get_location(blob), bucket.get_damaged_segment(blob))
+                });
+                let (location, damaged_segment) = search.await.ok()?;
+                let is_recorded = damaged_segment == Some(segment);
                 match location {
                     Some(location) => match read_with_hedge(bucket, segment, location).await {
-                        Ok(content) => return Some(content),
-                        Err(BucketError::Damaged(cause)) => tracing::debug!("{cause}"),
-                        Err(BucketError::Unavailable(cause)) => {
+                        Ok(content) => {
+                            if is_recorded {
+                                self.start_examination(segment, location);
+                            }
+                            return Some(content);
+                        }
+                        Err(BucketError::Unavailable(cause)) if !is_recorded => {
                             tracing::debug!("{cause}");
+                            if !bucket.is_failing() {
+                                self.start_examination(segment, location);
+                            }
                             sleep(RETRY_DELAY).await;
                             continue;
                         }
+                        Err(error) => tracing::debug!("{error}"),
                     },
-                    None => tracing::debug!("blob {} has no location", segment.blob.hash),
+                    None => tracing::debug!("blob {} has no location", blob.hash),
                 }
                 if failed_location.replace(location) == Some(location) {
-                    let (recorder, object) = (self.clone(), location?.object.id);
-                    tokio::spawn(
-                        async move { recorder.record_damage(object, vec![segment]).await },
-                    );
+                    if damaged_segment.is_none() {
+                        self.start_examination(segment, location?);
+                    }
                     return None;
                 }
                 // The blob may have moved to another object.
-                self.0.catalog.read_barrier().await.ok()?;
+                let barrier = timeout(FETCH_TIMEOUT, self.0.catalog.read_barrier());
+                barrier.await.ok()?.ok()?;
+            }
+            None
+        };
+        // A read over a slow link may take longer, as long as it advances.
+        let wait_for_failure = async {
+            sleep(FETCH_TIMEOUT).await;
+            while !bucket.is_failing() {
+                sleep(RETRY_DELAY).await;
             }
         };
-        timeout(FETCH_TIMEOUT, fetch).await.ok()?
+        tokio::select! {
+            content = fetch => content,
+            () = wait_for_failure => None,
+        }
     }
 }
 

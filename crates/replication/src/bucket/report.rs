@@ -4,7 +4,7 @@ use std::{sync::LazyLock, time::Duration};
 
 use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
 use splitkey_admin_api::bucket::{BucketReport, DeletionReport};
-use splitkey_store::{CacheUsage, SourceRole};
+use splitkey_store::CacheUsage;
 
 use super::marker::is_bucket_in_use;
 use crate::Replicator;
@@ -98,12 +98,6 @@ impl Replicator {
             self.get_cache_usage(),
         );
         let summary = state.get_bucket().get_summary();
-        let marker_error = store
-            .marker_check
-            .lock()
-            .as_ref()
-            .and_then(|check| check.error.clone());
-        let is_failing = store.get_source_role() == SourceRole::FailingPrimary;
         let (collection_error, mut move_progress) = (
             store.collection.get_error(),
             store.move_progress.lock().clone(),
@@ -122,8 +116,7 @@ impl Replicator {
             phase_version: summary.phase_version,
             is_leader: self.is_leader(),
             url: store.config.url.as_ref().map(ToString::to_string),
-            error: is_failing
-                .then(|| marker_error.unwrap_or_else(|| "the bucket does not answer".into())),
+            error: self.describe_bucket_problem(),
             collection_epoch: summary.epoch,
             object_count: summary.object_count,
             stored_bytes: summary.stored_size,

@@ -9,7 +9,7 @@ use super::{delegation::LendBucketWork, moves::AccessError};
 use crate::{
     Replicator,
     admin::RequestError,
-    peer_api::{CheckMarker, GetBucketUse, HasCachedSegments},
+    peer_api::{CheckMarker, GetBucketUse, HasCachedSegments, ReadNonce},
 };
 
 impl Replicator {
@@ -20,6 +20,10 @@ impl Replicator {
             .read_barrier()
             .await
             .map_err(RequestError::from)?;
+        // The suspension can end while the bucket fails, and collection then reports the fence.
+        if let Err(error) = self.override_marker_epoch(&state).await {
+            tracing::warn!("cannot update the site's marker: {error:#}");
+        }
         match state.get_cluster_identity() {
             _ if !state.is_collection_suspended() => Ok(()),
             Some(identity) if !identity.is_rehearsal => {
@@ -35,7 +39,7 @@ impl Replicator {
 
     pub(crate) fn create_bucket_routes(&self) -> Routes {
         let [reporter, mover, resumer, checker, user, cache] = [(); 6].map(|()| self.clone());
-        let [delegate, deleter] = [(); 2].map(|()| self.clone());
+        let [delegate, deleter, reader] = [(); 3].map(|()| self.clone());
         Routes::default()
             .add_rpc(GetBucketReport, async move |_, ()| {
                 Ok(reporter.create_bucket_report())
@@ -64,6 +68,9 @@ impl Replicator {
                     .await
                     .err()
                     .map(|error| format!("{error:#}")))
+            })
+            .add_rpc(ReadNonce, async move |_, request| {
+                Ok((reader.read_nonce(request).await).map_err(RequestError::from_transient)?)
             })
             .add_rpc(GetBucketUse, async move |_, ()| {
                 Ok(user.get_bucket_use().await.map_err(RequestError::Storage)?)

@@ -234,7 +234,7 @@ async fn check_bucket(config: &OriginConfig, state: &CatalogState, time: u64) ->
         )?;
     let bucket = (config.store.open_bucket()?)
         .context("key `store.url`: the backup's content is in a bucket")?;
-    (bucket.read_marker(marker).await)
+    (bucket.check_site(marker, state.get_bucket()).await)
         .with_context(|| format!("cannot find the site in {}", bucket.get_url()))?;
     if get_unix_time().saturating_sub(time) > config.store.deletion_delay.as_secs() {
         splitkey_publisher::print_diagnostic!(

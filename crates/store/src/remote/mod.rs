@@ -176,8 +176,8 @@ impl RemoteReader {
         (self.0.charges.peek(&segment)).is_some_and(|expiry| now < expiry)
     }
 
-    /// Tells whether a response with `range` of `blob` may start. From a bucket it fetches the first
-    /// segment, so that a missing or wrong object fails before the response's head is sent.
+    /// Tells whether a response with `range` of `blob` may start. From a bucket it fetches the first segment,
+    /// and one that is known to be damaged, so that a missing or wrong object fails before the head is sent.
     pub async fn prepare_read(&self, blob: BlobRef, range: Range<u64>) -> bool {
         match self.get_source_role() {
             SourceRole::Fallback => return self.query_source(blob, 0..blob.size).await,
@@ -186,23 +186,53 @@ impl RemoteReader {
             }
             SourceRole::Primary | SourceRole::FailingPrimary => {}
         }
-        let first = Segment::list_overlapping(blob, range.clone()).next();
-        let Some(first) = first.filter(|first| !self.is_cached(*first)) else {
-            return true;
-        };
-        let wait_for_failure = async {
-            loop {
-                tokio::time::sleep(FAILURE_CHECK_INTERVAL).await;
-                if self.get_source_role() == SourceRole::FailingPrimary
-                    && !self.query_source(blob, range.clone()).await
+        let mut segments = Segment::list_overlapping(blob, range.clone());
+        let (first, has_more) = (segments.next(), segments.next().is_some());
+        let read = async {
+            if has_more {
+                let is_needed = |segment: &Segment| {
+                    segment.range().start < range.end
+                        && range.start < segment.range().end
+                        && !self.is_cached(*segment)
+                };
+                let damaged = self.0.source.list_damaged_segments(blob).await;
+                if let Some(segment) = damaged.into_iter().find(is_needed)
+                    && self.fetch_segment(segment).await.is_none()
                 {
-                    return;
+                    return false;
                 }
+            }
+            match first.filter(|first| !self.is_cached(*first)) {
+                Some(first) => self.read_segment(first).await.is_some(),
+                None => true,
             }
         };
         tokio::select! {
-            content = self.read_segment(first) => content.is_some(),
-            () = wait_for_failure => false,
+            biased;
+            is_readable = read => is_readable,
+            () = self.wait_until_unavailable(blob, range.clone()) => false,
+        }
+    }
+
+    /// Like [`Self::fetch_segment`], but it does not wait for a source that fails. For a caller that has another.
+    pub async fn fetch_unless_failing(&self, segment: Segment) -> Option<Arc<VerifiedSegment>> {
+        if self.get_source_role() == SourceRole::FailingPrimary && !self.is_cached(segment) {
+            return None;
+        }
+        tokio::select! {
+            content = self.fetch_segment(segment) => content,
+            () = self.wait_until_unavailable(segment.blob, segment.range()) => None,
+        }
+    }
+
+    async fn wait_until_unavailable(&self, blob: BlobRef, range: Range<u64>) {
+        loop {
+            tokio::time::sleep(FAILURE_CHECK_INTERVAL).await;
+            if self.get_source_role() == SourceRole::FailingPrimary
+                && !self.query_source(blob, range.clone()).await
+            {
+                return;
+            }
         }
     }
 

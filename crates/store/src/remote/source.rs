@@ -40,6 +40,11 @@ pub trait RemoteSource: Send + Sync + 'static {
     /// Returns false if the source cannot supply `range` of `blob` now, or does not answer in time.
     fn contains(&self, blob: BlobRef, range: Range<u64>) -> BoxFuture<'_, bool>;
 
+    /// Returns the segments of `blob` that the source is known to have lost, or to fail.
+    fn list_damaged_segments(&self, _blob: BlobRef) -> BoxFuture<'_, Vec<Segment>> {
+        Box::pin(std::future::ready(Vec::new()))
+    }
+
     fn get_role(&self) -> SourceRole {
         SourceRole::Fallback
     }

@@ -281,6 +281,11 @@ impl BucketState {
         })
     }
 
+    pub fn get_damaged_segment(&self, blob: BlobRef) -> Option<Segment> {
+        let index = *self.damaged.get(&blob)?;
+        Some(Segment { blob, index })
+    }
+
     pub fn count_damaged_blobs(&self) -> usize {
         self.damaged.len()
     }

@@ -127,11 +127,7 @@ impl Collector {
                 (Err(_), Some(blobs)) => self.released.add_blobs(blobs.iter().copied()),
                 (Err(_), None) => self.released.mark_unknown(),
             }
-            let mut result = result.and(replicator.delete_due_objects().await);
-            if let Ok(bucket) = replicator.0.bucket.get_bucket() {
-                let state = replicator.get_applied_state();
-                result = result.and(replicator.recheck_damaged_blobs(bucket, &state).await);
-            }
+            let result = result.and(replicator.delete_due_objects().await);
             (replicator.0.bucket.collection).record_result(Task::Garbage, result);
             self.ended_at = Instant::now();
         }

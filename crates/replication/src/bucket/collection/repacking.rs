@@ -29,7 +29,13 @@ impl Replicator {
     ) -> (Vec<VerifiedSegment>, anyhow::Result<()>) {
         let members = match bucket.read_pack(object.clone()).await {
             Ok(members) => members.into_iter().flatten(),
-            Err(error) => return (Vec::new(), Err(error.into())),
+            Err(error) => {
+                // If only this pack fails, the record of its damage lets a publish replace it.
+                if !bucket.is_failing() {
+                    let _ = self.verify_object(object).await;
+                }
+                return (Vec::new(), Err(error.into()));
+            }
         };
         let mut unread = FxHashSet::from_iter(needed.iter().copied());
         let contents =
