@@ -1,7 +1,7 @@
 """AVL-7 (H108): clients fail although some origin has a valid certificate for their host name.
 
-Trigger: each of three origins has a valid certificate for only one of three names. The edge has so many workers that
-they do not all link to every origin. The first origin's certificates are then renewed, and the others' expire.
+Trigger: each of three origins has a valid certificate for only one of three names. The edge has 12 workers.
+The first origin's certificates are then renewed, and the others' expire.
 Expected: every handshake succeeds. Got: two thirds fail verification. With --control, no certificate expires.
 """
 

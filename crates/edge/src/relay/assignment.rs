@@ -1,15 +1,15 @@
 //! Decides which workers link to which origins. Does no I/O.
 //!
-//! An edge links to the first origins of its ranking, more of them as their load grows. Each worker
-//! links to all of those, unless that would cost an origin too many descriptors. The workers of a
-//! larger edge have overlapping subsets, and link to the nearest.
+//! An edge links to the first origins of its ranking, more of them as their load grows. A client
+//! cannot change its worker, so a worker links to all of those or to none. More workers link as more
+//! have clients.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use splitkey_link::frame::HostExpiry;
 
 use super::{
-    selection::{Candidate, is_equally_near, rank_origins},
+    selection::{Candidate, rank_origins},
     window::TARGET_UTILIZATION,
 };
 use crate::contacts::select_for_round;
@@ -18,11 +18,8 @@ use crate::contacts::select_for_round;
 const MIN_ORIGIN_COUNT: usize = 4;
 /// The linked origins carry this multiple of their current load at the target utilization.
 const HEADROOM: f64 = 2.0;
-/// The links from one edge to each origin up to which the mesh is full. 1,000 edges then take 8,000
-/// of an origin's descriptors.
-const LINKS_PER_ORIGIN: usize = 8;
-/// Each worker links to this many of the nearest origins, if there are as many.
-const NEAR_LINK_COUNT: usize = 2;
+/// The workers of an idle edge that have links. 1,000 such edges take 8,000 of an origin's descriptors.
+const MIN_LINKED_WORKER_COUNT: usize = 8;
 
 #[derive(Clone, Default)]
 pub(super) struct OriginReport {
@@ -47,34 +44,24 @@ pub(super) struct OriginState {
     pub availability: Availability,
 }
 
-/// Returns each worker's indexes of `origins`. `retry_round` selects the further origin to retry.
+/// Returns the indexes of `origins` for each worker of `client_counts`. `retry_round` selects the further
+/// origin to retry.
 pub(super) fn assign_links(
-    worker_count: usize,
-    client_count: usize,
+    client_counts: &[usize],
     origins: &[OriginState],
     retry_round: usize,
 ) -> Vec<BTreeSet<usize>> {
-    let min_count = MIN_ORIGIN_COUNT.max(NEAR_LINK_COUNT * worker_count / LINKS_PER_ORIGIN);
-    let mut selected = select_origins(origins, min_count, client_count);
+    let mut selected = select_origins(origins, client_counts.iter().sum());
     // While many origins are down, one worker tries the rest in turn, so that their return causes no storm.
     let mut unusable_count = 0;
     let probed = Vec::from_iter(selected.extract_if(.., |index| {
         let is_usable = origins[*index].availability == Availability::Usable;
         unusable_count += usize::from(!is_usable);
-        !is_usable && unusable_count > min_count + 1
-    }));
-    let latencies = Vec::from_iter(selected.iter().map(|index| {
-        let OriginState {
-            report,
-            availability,
-        } = &origins[*index];
-        let latency =
-            (report.candidate.get_latency()).filter(|_| *availability == Availability::Usable);
-        Some((latency?, report.host_expiry.clone()))
+        !is_usable && unusable_count > MIN_ORIGIN_COUNT + 1
     }));
     let mut assignment = Vec::from_iter(
-        (assign_origins_for_hosts(worker_count, &latencies).into_iter())
-            .map(|ranks| BTreeSet::from_iter(ranks.into_iter().map(|rank| selected[rank]))),
+        select_workers(client_counts)
+            .map(|is_linked| BTreeSet::from_iter(selected.iter().copied().filter(|_| is_linked))),
     );
     let is_any_usable = (origins.iter()).any(|origin| origin.availability == Availability::Usable);
     let (untried, mut retried): (Vec<_>, Vec<_>) =
@@ -89,9 +76,20 @@ pub(super) fn assign_links(
     assignment
 }
 
+/// Tells for each worker whether it has links: those with clients, and as many of the first others.
+fn select_workers(client_counts: &[usize]) -> impl Iterator<Item = bool> {
+    let used_count = client_counts.iter().filter(|count| **count > 0).count();
+    let spare_count = used_count.max(MIN_LINKED_WORKER_COUNT.saturating_sub(used_count));
+    let mut idle_count = 0;
+    client_counts.iter().map(move |client_count| {
+        idle_count += usize::from(*client_count == 0);
+        *client_count > 0 || idle_count <= spare_count
+    })
+}
+
 /// Returns indexes of `origins` in rank order. An origin with a defect keeps its links, which show
 /// when that ends, but does not count.
-fn select_origins(origins: &[OriginState], min_count: usize, client_count: usize) -> Vec<usize> {
+fn select_origins(origins: &[OriginState], client_count: usize) -> Vec<usize> {
     let candidates = Vec::from_iter(origins.iter().map(|origin| {
         let mut candidate = origin.report.candidate.clone();
         (candidate.evidence.verdict, candidate.demand) = (None, None);
@@ -102,7 +100,7 @@ fn select_origins(origins: &[OriginState], min_count: usize, client_count: usize
     let tier_lengths = rank_origins(&mut ranking);
     let tiers = (tier_lengths.into_iter().enumerate())
         .flat_map(|(tier, length)| std::iter::repeat_n(tier, length));
-    let (mut missing_count, mut used_tiers) = (min_count as f64, BTreeSet::new());
+    let (mut missing_count, mut used_tiers) = (MIN_ORIGIN_COUNT as f64, BTreeSet::new());
     // New links load the origins too. Without this limit, that load makes a large fleet open all links.
     let mut spare_count = client_count as f64;
     let selected = (ranking.into_iter().zip(tiers)).filter(|&((index, _), tier)| {
@@ -139,69 +137,13 @@ fn select_origins(origins: &[OriginState], min_count: usize, client_count: usize
     Vec::from_iter(selected.map(|((index, _), _)| index))
 }
 
-/// Returns the union of [`assign_origins`] over all origins, and over those with a valid certificate for
-/// each host.
-fn assign_origins_for_hosts(
-    worker_count: usize,
-    origins: &[Option<(Duration, HostExpiry)>],
-) -> Vec<BTreeSet<usize>> {
-    let list_latencies = |host_name: Option<&String>| {
-        Vec::from_iter(origins.iter().map(|origin| {
-            let (latency, expiry) = origin.as_ref()?;
-            host_name
-                .is_none_or(|name| !expiry.is_expired(name))
-                .then_some(*latency)
-        }))
-    };
-    let hosts = (origins.iter().flatten()).flat_map(|(_, expiry)| expiry.iterate_hosts());
-    let host_names = BTreeSet::from_iter(hosts.map(|(name, _)| Some(name)).chain([None]));
-    let mut assignment = vec![BTreeSet::new(); worker_count];
-    for latencies in BTreeSet::from_iter(host_names.into_iter().map(list_latencies)) {
-        let additions = assign_origins(worker_count, &latencies);
-        for (indexes, added_indexes) in assignment.iter_mut().zip(additions) {
-            indexes.extend(added_indexes);
-        }
-    }
-    assignment
-}
-
-/// Returns each worker's origin indexes. `latencies` has each origin's latency, or `None` while it
-/// accepts no connections. The first workers, which serve light load, get the first origins.
-fn assign_origins(worker_count: usize, latencies: &[Option<Duration>]) -> Vec<Vec<usize>> {
-    let origin_count = latencies.len();
-    let least_latency = latencies.iter().flatten().copied().min();
-    let is_nearest = |index: &usize| {
-        (latencies[*index].zip(least_latency))
-            .is_some_and(|(latency, least)| is_equally_near(latency, least))
-    };
-    let subset_size = (LINKS_PER_ORIGIN * origin_count / worker_count).max(NEAR_LINK_COUNT);
-    let assign_worker = |worker_index: usize| {
-        let start = worker_index * origin_count / worker_count;
-        let mut remaining = (start..start + origin_count).map(|index| index % origin_count);
-        let mut indexes = Vec::from_iter(remaining.by_ref().take(subset_size));
-        let near_count = indexes.iter().copied().filter(is_nearest).count();
-        indexes.extend(
-            remaining
-                .filter(is_nearest)
-                .take(NEAR_LINK_COUNT.saturating_sub(near_count)),
-        );
-        indexes
-    };
-    (0..worker_count).map(assign_worker).collect()
-}
-
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
+    use std::time::{Duration, Instant};
 
     use splitkey_link::frame::OriginLoad;
 
     use super::*;
-
-    fn count_links(assignment: &[Vec<usize>], origin_count: usize) -> Vec<usize> {
-        let count_workers = |origin| assignment.iter().filter(|a| a.contains(&origin)).count();
-        (0..origin_count).map(count_workers).collect()
-    }
 
     /// Returns 32 usable origins, in 4 tiers of 8.
     fn create_origins(utilization: f64) -> Vec<OriginState> {
@@ -217,7 +159,7 @@ mod tests {
     }
 
     fn list_links(origins: &[OriginState], worker_index: usize) -> Vec<usize> {
-        Vec::from_iter(assign_links(2, 100, origins, 0).swap_remove(worker_index))
+        Vec::from_iter(assign_links(&[100, 0], origins, 0).swap_remove(worker_index))
     }
 
     #[test]
@@ -232,7 +174,7 @@ mod tests {
     #[test]
     fn load_adds_no_more_origins_than_the_edge_has_clients() {
         let origins = create_origins(0.3);
-        let count_origins = |client_count| assign_links(2, client_count, &origins, 0)[1].len();
+        let count_origins = |client_count| assign_links(&[client_count, 0], &origins, 0)[1].len();
         assert_eq!([0, 2, 100].map(count_origins), [5, 7, 32]);
     }
 
@@ -251,7 +193,7 @@ mod tests {
         (origins.iter_mut()).for_each(|origin| origin.availability = Availability::Unusable);
         assert_eq!(list_links(&origins, 0), [0, 1, 2, 3, 4, 5]);
         let tried_indexes =
-            (0..27).flat_map(|round| assign_links(2, 100, &origins, round).swap_remove(0));
+            (0..27).flat_map(|round| assign_links(&[100, 0], &origins, round).swap_remove(0));
         assert_eq!(BTreeSet::from_iter(tried_indexes).len(), 32);
         assert_eq!(list_links(&origins, 1), [0, 1, 2, 3, 4]);
         origins[20].availability = Availability::Usable;
@@ -259,49 +201,22 @@ mod tests {
     }
 
     #[test]
-    fn fixed_links_are_even_and_give_each_worker_distinct_origins() {
-        for (worker_count, origin_count) in
-            (1..=64).flat_map(|count| [count; 16].into_iter().zip(1..))
-        {
-            let assignment = assign_origins(worker_count, &vec![None; origin_count]);
-            let mut link_counts = count_links(&assignment, origin_count);
-            assert_eq!(assignment.concat().len(), link_counts.iter().sum::<usize>());
-            assert!((assignment.iter()).all(|origins| origins.len() >= origin_count.min(2)));
-            link_counts.sort();
-            assert!(link_counts[origin_count - 1] <= link_counts[0] + 1);
-        }
-        assert_eq!(assign_origins(16, &[]).concat().len(), 0);
-    }
-
-    #[test]
-    fn every_worker_links_to_the_nearest_origins_that_accept_connections() {
-        let mut origins = [100, 101, 20, 21, 150, 151, 200, 201]
-            .map(|milliseconds| Some(Duration::from_millis(milliseconds)));
-        let count = |origins: &[_]| count_links(&assign_origins(16, origins), 8);
-        assert_eq!(count(&origins), [8, 8, 16, 16, 8, 8, 8, 8]);
-        origins[2..4].fill(None);
-        assert_eq!(count(&origins), [16, 16, 8, 8, 8, 8, 8, 8]);
-    }
-
-    #[test]
-    fn every_worker_links_to_the_only_origin_with_a_valid_certificate() {
-        let expiry = HostExpiry::new([("a.example".into(), true)].into(), false);
-        let mut origins = vec![Some((Duration::from_millis(1), expiry)); 4];
-        let count_origin_links = |origins: &[_]| {
-            let assignment = assign_origins_for_hosts(16, origins).into_iter();
-            count_links(&Vec::from_iter(assignment.map(Vec::from_iter)), 4)
-        };
-        assert_eq!(count_origin_links(&origins), [8; 4]);
-        origins[3] = Some((Duration::from_millis(100), HostExpiry::default()));
-        assert_eq!(count_origin_links(&origins)[3], 16);
-    }
-
-    #[test]
-    fn equally_near_origins_get_equal_links_and_at_most_eight() {
-        let origins = [Some(Duration::from_millis(1)); 8];
-        for (worker_count, expected_count) in [(2, 2), (8, 8), (16, 8), (32, 8)] {
-            let link_counts = count_links(&assign_origins(worker_count, &origins), 8);
-            assert_eq!(link_counts, [expected_count; 8]);
+    fn workers_with_clients_and_as_many_spares_link_to_all_selected_origins() {
+        let origins = create_origins(0.0);
+        for (used_indexes, expected_indexes) in [
+            (vec![], Vec::from_iter(0..8)),
+            (vec![0, 40], Vec::from_iter((0..7).chain([40]))),
+            (Vec::from_iter(0..8), Vec::from_iter(0..16)),
+            (Vec::from_iter(0..40), Vec::from_iter(0..64)),
+        ] {
+            let counts = Vec::from_iter((0..64).map(|index| used_indexes.contains(&index).into()));
+            for (index, links) in assign_links(&counts, &origins, 0).iter().enumerate() {
+                let expected = match expected_indexes.contains(&index) {
+                    true => BTreeSet::from([0, 1, 2, 3, 8]),
+                    false => BTreeSet::new(),
+                };
+                assert_eq!(*links, expected, "worker {index} beside {used_indexes:?}");
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use splitkey_link::frame::LINK_OUTAGE_TIMEOUT;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RelayConfig {
-    /// Number of data-path threads. The default is the number of cores.
+    /// Number of data-path threads, of which at most 64 start. The default is the number of cores.
     pub workers: NonZeroUsize,
     /// Client connections above this count are reset. The limit on open files may lower it.
     pub max_connections: usize,

@@ -76,8 +76,11 @@ impl OriginLinks {
             (is_slow, candidate.load.utilization)
         });
         let is_overdue = |task: &LinkTask| now >= task.started_at + CONNECT_GRACE_PERIOD;
+        // The first worker gets clients first, so it notices a silent origin up to 20 s before the idle ones.
+        let has_failed = |task: &LinkTask| is_overdue(task) && task.report.lock().is_none();
         let state = &mut self.state;
         state.availability = match report {
+            _ if self.tasks.get(&0).is_some_and(has_failed) => Availability::Unusable,
             Some(_) => Availability::Usable,
             None if self.tasks.values().any(is_overdue) => Availability::Unusable,
             None => Availability::Unknown,
@@ -152,7 +155,7 @@ pub(super) async fn maintain_links(
         let client_counts = workers
             .iter()
             .map(|worker| worker.client_count.load(Relaxed));
-        let assignment = assign_links(workers.len(), client_counts.sum(), &states, retry_round);
+        let assignment = assign_links(&Vec::from_iter(client_counts), &states, retry_round);
         for (index, (origin, OriginLinks { state, tasks })) in all_links.iter_mut().enumerate() {
             for (worker_index, origin_indexes) in assignment.iter().enumerate() {
                 if origin_indexes.contains(&index) && !is_drained(worker_index) {

@@ -49,6 +49,9 @@ use crate::{
     metrics::{self, Outcome},
 };
 
+/// Each may link to every origin. An origin allows an edge 256 links, which replaced processes share.
+const MAX_WORKER_COUNT: usize = 64;
+
 pub struct RelayInputs<Source> {
     pub listen_address: SocketAddr,
     pub credentials: Credentials,
@@ -84,7 +87,7 @@ pub fn start(
     metrics::initialize();
     let listener = listeners.bind_with(inputs.listen_address, listener::set_client_options)?;
     let accepting_count = Arc::default();
-    let workers = (0..config.workers.get()).map(|index| {
+    let workers = (0..config.workers.get().min(MAX_WORKER_COUNT)).map(|index| {
         WorkerHandle::spawn(
             index,
             config.clone(),
