@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::stream;
 use http::{Method, Request, StatusCode, header};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,14 +17,18 @@ use splitkey_store::{BlobRef, stream::get_encoded_size};
 use tokio::{io::AsyncReadExt, net::TcpStream, runtime, sync::mpsc, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{cache::Cache, control::Control, lease::LeaseRenewer, metrics, relay::DigestClient};
+use crate::{
+    cache::Cache,
+    control::Control,
+    digest_socket::{DigestSocket, MAX_WRITE_LENGTH},
+    lease::LeaseRenewer,
+    metrics,
+    relay::DigestClient,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Applies to an idle connection and to a client that stops reading.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
-/// Plaintext per socket write. Its records just fit into four offloaded TCP packets
-/// (journal/edge-socket-writes.md).
-const WRITE_LENGTH: usize = 259_000;
 const MAX_HEADER_SIZE: usize = 64 << 10;
 /// A manifest has at most this many ranges.
 const MAX_READS_PER_TOKEN: usize = 512;
@@ -91,18 +95,21 @@ impl DigestServer {
     ) -> anyhow::Result<()> {
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(CLIENT_TIMEOUT))?;
         let (reader, writer) = TcpStream::from_std(socket)?.into_split();
-        let socket = tokio::io::join(io::Cursor::new(received).chain(reader), writer);
+        // Each task of this runtime serves one connection.
+        let connection_count = runtime::Handle::current().metrics().num_alive_tasks();
+        let output = DigestSocket::new(writer, connection_count)?;
+        let socket = tokio::io::join(io::Cursor::new(received).chain(reader), output.clone());
         let mut stream = timeout(
             HANDSHAKE_TIMEOUT,
             self.credentials.create_public_acceptor().accept(socket),
         )
         .await??;
-        stream.get_mut().1.set_buffer_limit(Some(WRITE_LENGTH));
+        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_LENGTH));
 
         let accepted_token = Mutex::new(None);
         let service = service_fn(|request| async {
             Ok::<_, Infallible>(
-                self.handle_request(request, &accepted_token)
+                self.handle_request(request, &accepted_token, &output)
                     .await
                     .into_response(),
             )
@@ -111,7 +118,7 @@ impl DigestServer {
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_TIMEOUT)
             .max_header_size(MAX_HEADER_SIZE)
-            .max_buf_size(WRITE_LENGTH)
+            .max_buf_size(MAX_WRITE_LENGTH)
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), service);
         tokio::pin!(connection);
@@ -126,6 +133,7 @@ impl DigestServer {
         &self,
         request: Request<Incoming>,
         accepted_token: &Mutex<Option<AcceptedToken>>,
+        output: &DigestSocket,
     ) -> Result<Response, (StatusCode, &'static str)> {
         let (blob, range) = parse_blob_path(request.uri().path())
             .filter(|_| request.method() == Method::GET)
@@ -161,36 +169,22 @@ impl DigestServer {
         });
         let length = get_encoded_size(blob, range.clone());
         let lease = self.lease_renewer.begin_read(blob);
-        let stream = self
-            .cache
-            .serve_stream(blob, range)
-            .inspect_ok(move |chunk| {
-                let _held_by_stream = &lease;
-                metrics::SENT_BYTES.inc_by(chunk.len() as u64);
-            });
+        let state = (self.cache.open_stream(blob, range), output.clone(), lease);
+        let pieces = stream::try_unfold(state, async |(mut reader, output, lease)| {
+            if reader.is_finished() {
+                return anyhow::Ok(None);
+            }
+            let piece = reader.read_piece(output.wait_for_capacity().await?).await?;
+            output.charge_capacity(piece.len());
+            metrics::SENT_BYTES.inc_by(piece.len() as u64);
+            Ok(Some((piece, (reader, output, lease))))
+        });
         Ok((
             [(header::CONTENT_LENGTH, length)],
-            Body::from_stream(split_at_write_boundaries(stream)),
+            Body::from_stream(pieces),
         )
             .into_response())
     }
-}
-
-/// Splits `chunks` at each multiple of [`WRITE_LENGTH`], because hyper buffers only whole chunks.
-fn split_at_write_boundaries<E>(
-    chunks: impl Stream<Item = Result<Bytes, E>>,
-) -> impl Stream<Item = Result<Bytes, E>> {
-    let mut stream_length = 0;
-    let split_chunk = move |mut chunk: Bytes| {
-        let mut max_length = WRITE_LENGTH - stream_length % WRITE_LENGTH;
-        stream_length += chunk.len();
-        stream::iter(std::iter::from_fn(move || {
-            let piece = chunk.split_to(chunk.len().min(max_length));
-            max_length = WRITE_LENGTH;
-            (!piece.is_empty()).then_some(Ok(piece))
-        }))
-    };
-    chunks.map_ok(split_chunk).try_flatten()
 }
 
 fn parse_blob_path(path: &str) -> Option<(BlobRef, Range<u64>)> {

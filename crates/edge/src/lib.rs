@@ -7,6 +7,7 @@ pub mod config;
 mod contacts;
 pub mod control;
 mod digest;
+mod digest_socket;
 mod disk_space;
 pub mod distance;
 pub mod fill;

@@ -183,8 +183,10 @@ impl Cache {
         drop(state);
         let (hop, size) = (self.get_hop(&fetch), fetch.unit().size());
         let mut scheduler = self.0.scheduler.lock();
-        scheduler.enqueue_fill(hop, priority, fetch, size);
-        scheduler.purge_queue(|fetch| self.retain_if_requested(fetch));
+        scheduler.enqueue_fill(hop, priority, Arc::downgrade(&fetch), size);
+        scheduler.purge_queue(|fetch| {
+            (fetch.upgrade()).is_some_and(|fetch| self.retain_if_requested(&fetch))
+        });
         drop(scheduler);
         self.start_fills(hop);
     }
@@ -198,15 +200,16 @@ impl Cache {
 
     fn start_fills(&self, hop: Hop) {
         let start_next_fill = || self.0.scheduler.lock().start_next_fill(hop);
-        while let Some(fetch) = start_next_fill() {
+        while let Some((fetch, size)) = start_next_fill() {
             let charge = Charge {
                 cache: self.clone(),
                 hop,
-                size: fetch.unit().size(),
+                size,
             };
-            if !self.retain_if_requested(&fetch) {
+            let Some(fetch) = (fetch.upgrade()).filter(|fetch| self.retain_if_requested(fetch))
+            else {
                 continue;
-            }
+            };
             // While the fill was queued, its node may have failed or left.
             if self.get_hop(&fetch) != hop {
                 drop(charge);

@@ -18,12 +18,18 @@ mod receive;
 mod scheduler;
 mod server;
 mod source;
+mod stream_reader;
 mod takedowns;
 
-use std::{collections::HashMap, io, ops::Range, path::PathBuf, sync::Arc};
+use std::{
+    collections::HashMap,
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, Weak},
+};
 
-use bytes::Bytes;
-use futures::{Stream, TryStreamExt, future::poll_fn, stream};
+use futures::{Stream, future::poll_fn, stream};
 use parking_lot::Mutex;
 use splitkey_link::{
     TaskQueue,
@@ -39,6 +45,7 @@ pub use self::{
     reader::Reader,
     receive::ReceiveError,
     source::{FetchError, Source},
+    stream_reader::StreamReader,
 };
 use self::{
     disk_set::DiskSet,
@@ -79,7 +86,8 @@ struct Inner {
     source: Arc<dyn Source>,
     /// Is locked after `scheduler`, and before the state of a fetch.
     fetches: Mutex<HashMap<FillUnit, Arc<Fetch>>>,
-    scheduler: Mutex<Scheduler<miss::Hop, Arc<Fetch>>>,
+    /// `fetches` owns each fetch. A queue entry can outlast its fill, and must not keep the content.
+    scheduler: Mutex<Scheduler<miss::Hop, Weak<Fetch>>>,
     takedowns: takedowns::Takedowns,
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
@@ -127,26 +135,15 @@ impl Cache {
         Reader::new(self.clone(), blob, range, Requester::Client)
     }
 
-    /// Returns the verified stream of `range` for a client, without copying content.
-    pub fn serve_stream(
-        &self,
-        blob: BlobRef,
-        range: Range<u64>,
-    ) -> impl Stream<Item = Result<Bytes, CacheError>> + Send + use<> {
+    /// Opens the verified stream of `range` for a client.
+    pub fn open_stream(&self, blob: BlobRef, range: Range<u64>) -> StreamReader {
         let is_empty = range.start >= range.end.min(blob.size);
-        let Range { start, end } = if is_empty {
+        let range = if is_empty {
             0..0
         } else {
             align_to_groups(blob, &range)
         };
-        self.read_chunks(blob, start..end, start..end, Requester::Client)
-            .map_ok(move |(range, chunk)| {
-                let segment_range = Segment::from_offset(blob, range.start).range();
-                let part = segment_range.start.max(start)..segment_range.end.min(end);
-                let unproved_range = (range.start == part.start).then_some(part);
-                stream::iter(chunk.encode(unproved_range, range).map(Ok))
-            })
-            .try_flatten()
+        StreamReader::new(self.open_reader(blob, range.clone()), range)
     }
 
     /// Leaves the directories to another process: from now on this cache reads them, but neither adds

@@ -64,8 +64,9 @@ impl<Hop: Copy + Ord + Hash, Fill> Scheduler<Hop, Fill> {
         self.next_sequence_number += 1;
     }
 
-    /// Returns the next fill for which `hop` has room, and charges it until [`Self::release_budget`].
-    pub fn start_next_fill(&mut self, hop: Hop) -> Option<Fill> {
+    /// Returns the next fill for which `hop` has room, with its size, and charges it until
+    /// [`Self::release_budget`].
+    pub fn start_next_fill(&mut self, hop: Hop) -> Option<(Fill, u64)> {
         let (&key, _) = self.queue.range((hop, Priority::Waiter, 0)..).next()?;
         let used_budget = self.used_budgets.get(&hop).copied().unwrap_or(0);
         if key.0 != hop || used_budget >= key.1.get_limit(self.hop_budget) {
@@ -73,7 +74,7 @@ impl<Hop: Copy + Ord + Hash, Fill> Scheduler<Hop, Fill> {
         }
         let (fill, size) = self.queue.remove(&key)?;
         (self.used_budgets).insert(hop, used_budget + get_charge(size));
-        Some(fill)
+        Some((fill, size))
     }
 
     pub fn release_budget(&mut self, hop: Hop, size: u64) {
@@ -97,7 +98,7 @@ mod tests {
     const SIZE: u64 = 1 << 20;
 
     fn start_fills(scheduler: &mut Scheduler<char, u32>, hop: char) -> Vec<u32> {
-        std::iter::from_fn(|| scheduler.start_next_fill(hop)).collect()
+        std::iter::from_fn(|| Some(scheduler.start_next_fill(hop)?.0)).collect()
     }
 
     #[test]

@@ -16,7 +16,7 @@ const BUFFER_TIME: Duration = Duration::from_secs(1);
 /// The rate is averaged over this time, which spans the pauses of clients that read in bursts.
 const AVERAGING_TIME: Duration = Duration::from_secs(4);
 
-pub(super) struct ClientRate {
+pub(crate) struct ClientRate {
     unsent_limit: u32,
     has_initial_limit: bool,
     sample_start_time: Instant,

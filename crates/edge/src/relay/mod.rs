@@ -36,6 +36,7 @@ use splitkey_network::BlockList;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::{client_rate::ClientRate, worker::poll_socket_capacity};
 pub use self::{
     config::RelayConfig,
     engine::Engine,

@@ -3,6 +3,7 @@
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{Shutdown, SocketAddr, TcpStream},
+    os::fd::AsFd,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -29,7 +30,6 @@ use super::{
     ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
     assignment::OriginReport,
     batching::Batching,
-    client_rate::MAX_UNSENT_LENGTH,
     listener::Acceptor,
     placement::WorkerState,
     poller::{Poller, Registry, TIMER_TOKEN, WAKE_TOKEN},
@@ -507,12 +507,10 @@ impl ClientSocket for Client {
     }
 
     fn poll_capacity(&mut self) -> io::Result<usize> {
-        let mut descriptors = [PollFd::new(&self.stream, PollFlags::OUT)];
-        if rustix::event::poll(&mut descriptors, Some(&Timespec::default()))? == 0 {
-            return self.expedite_output().map(|()| 0);
+        match poll_socket_capacity(&self.stream)? {
+            0 => self.expedite_output().map(|()| 0),
+            capacity => Ok(capacity),
         }
-        // Linux calls a socket writable when a third of its send buffer is free.
-        Ok(sockopt::socket_send_buffer_size(&self.stream)? / 3)
     }
 
     fn set_unsent_limit(&mut self, limit: u32) {
@@ -541,7 +539,6 @@ impl ClientSocket for Client {
             .deregister_deferrable(&self.stream)
             .expect("the socket is registered");
         enable_graceful_close(&self.stream);
-        set_unsent_limit(&self.stream, MAX_UNSENT_LENGTH);
         let client = DigestClient {
             socket: self.stream,
             received,
@@ -551,6 +548,16 @@ impl ClientSocket for Client {
             reset_stream(error.into_inner().socket);
         }
     }
+}
+
+/// See [`ClientSocket::poll_capacity`].
+pub(crate) fn poll_socket_capacity(socket: impl AsFd) -> io::Result<usize> {
+    let mut descriptors = [PollFd::new(&socket, PollFlags::OUT)];
+    if rustix::event::poll(&mut descriptors, Some(&Timespec::default()))? == 0 {
+        return Ok(0);
+    }
+    // Linux calls a socket writable when a third of its send buffer is free.
+    Ok(sockopt::socket_send_buffer_size(socket)? / 3)
 }
 
 fn set_unsent_limit(stream: &TcpStream, limit: u32) {

@@ -15,7 +15,7 @@ use std::{
 
 use bytesize::ByteSize;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, join_all},
 };
 use rustix::{
@@ -353,11 +353,10 @@ async fn served_stream_equals_the_stream_of_the_origin() {
             size / 2..u64::MAX,
             size..u64::MAX,
         ] {
-            let served: Vec<_> = cache
-                .serve_stream(blob, range.clone())
-                .try_collect()
-                .await
-                .unwrap();
+            let (mut stream, mut served) = (cache.open_stream(blob, range.clone()), Vec::new());
+            while !stream.is_finished() {
+                served.push(stream.read_piece(100_000).await.unwrap());
+            }
             let expected: Vec<_> = fixture
                 .store
                 .encode_range(blob, range.clone())
