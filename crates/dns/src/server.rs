@@ -1,10 +1,8 @@
 //! Answers DNS queries and serves the same choice of edges as JSON.
 
 use std::{
-    io,
-    net::{IpAddr, SocketAddr, TcpListener},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -15,7 +13,6 @@ use axum::{
     routing::get,
 };
 use hickory_server::{
-    Server,
     net::runtime::Time,
     proto::{
         op::{Edns, Header, HeaderCounts, Metadata, OpCode, ResponseCode},
@@ -28,7 +25,7 @@ use hickory_server::{
     zone_handler::MessageResponseBuilder,
 };
 use serde::{Deserialize, Serialize};
-use splitkey_link::{Credentials, Endpoint, cluster_follower::ClusterFollower, rpc};
+use splitkey_link::{Credentials, Endpoint, Listeners, cluster_follower::ClusterFollower, rpc};
 
 use crate::{
     DnsConfig,
@@ -36,12 +33,11 @@ use crate::{
     monitor::Monitor,
     probe::Prober,
     selection::{Candidate, EdgeTable},
+    tcp::serve_tcp,
     udp::UdpListener,
     zone::{Answer, Zone},
 };
 
-const TCP_TIMEOUT: Duration = Duration::from_secs(5);
-const TCP_RESPONSE_QUEUE_LENGTH: usize = 32;
 /// The largest UDP payload that avoids fragmentation on an IPv6 path with the minimum MTU.
 const MAX_UDP_PAYLOAD: u16 = 1232;
 
@@ -98,18 +94,9 @@ impl DnsServer {
             ),
             members: Default::default(),
         }));
-        let mut server = Server::new(handler.clone());
         for address in &config.listen_addresses {
-            handler
-                .listen(&mut server, *address)
-                .with_context(|| format!("key `listen_addresses`: cannot listen on {address}"))?;
+            handler.listen(*address).context("key `listen_addresses`")?;
         }
-        splitkey_link::spawn_supervised(async move {
-            server
-                .block_until_done()
-                .await
-                .expect("the DNS sockets stay open")
-        });
         splitkey_link::spawn_supervised(Monitor::run(
             handler.0.clone(),
             rpc::Client::new(credentials),
@@ -117,11 +104,12 @@ impl DnsServer {
         Ok(handler)
     }
 
-    fn listen(&self, tcp_server: &mut Server<Self>, address: SocketAddr) -> io::Result<()> {
-        let listener = TcpListener::bind(address)?;
-        listener.set_nonblocking(true)?;
-        tcp_server.register_listener(listener.try_into()?, TCP_TIMEOUT, TCP_RESPONSE_QUEUE_LENGTH);
-        splitkey_link::spawn_supervised(UdpListener::bind(address)?.serve(self.clone()));
+    fn listen(&self, address: SocketAddr) -> anyhow::Result<()> {
+        let listener = Listeners::default().bind(address)?;
+        splitkey_link::spawn_supervised(serve_tcp(listener, self.clone()));
+        let udp_listener =
+            UdpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        splitkey_link::spawn_supervised(udp_listener.serve(self.clone()));
         Ok(())
     }
 

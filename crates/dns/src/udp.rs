@@ -6,14 +6,11 @@ use std::{
     net::SocketAddr,
 };
 
-use futures::{FutureExt, StreamExt};
-use hickory_server::{
-    net::{BufDnsStreamHandle, runtime::TokioTime, xfer::Protocol},
-    proto::op::MessageType,
-    server::{Request, RequestHandler, ResponseHandle},
-};
+use hickory_server::{net::xfer::Protocol, server::RequestHandler};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::{io::Interest, net::UdpSocket};
+
+use crate::reply::create_reply;
 
 /// The kernel may coalesce datagrams from one sender up to this length.
 const RECEIVE_BUFFER_LENGTH: usize = 1 << 16;
@@ -44,7 +41,8 @@ impl UdpListener {
             }
             let [source] = &sources;
             for query in buffer[..source.len].chunks(source.stride.max(1)) {
-                if let Some(reply) = create_reply(&handler, query, source.addr).await {
+                if let Some(reply) = create_reply(&handler, query, source.addr, Protocol::Udp).await
+                {
                     let transmit = Transmit {
                         destination: source.addr,
                         ecn: None,
@@ -58,20 +56,4 @@ impl UdpListener {
             }
         }
     }
-}
-
-/// Ignores malformed messages, and responses, which could make two servers loop.
-async fn create_reply(
-    handler: &impl RequestHandler,
-    query: &[u8],
-    client: SocketAddr,
-) -> Option<Vec<u8>> {
-    let request = Request::from_bytes(query.into(), client, Protocol::Udp).ok()?;
-    if request.metadata.message_type == MessageType::Response {
-        return None;
-    }
-    let (sender, mut replies) = BufDnsStreamHandle::new(client);
-    let responder = ResponseHandle::new(client, sender, Protocol::Udp);
-    (handler.handle_request::<_, TokioTime>(&request, responder)).await;
-    Some(replies.next().now_or_never()??.into_parts().0)
 }

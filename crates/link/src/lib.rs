@@ -9,6 +9,7 @@ pub mod blocks;
 mod capacity;
 pub mod cluster_follower;
 mod cluster_identity;
+mod connection_tasks;
 mod credentials;
 mod descriptor;
 pub mod digest;
@@ -49,6 +50,7 @@ pub use cluster_identity::{
     Checkpoint, ClusterId, ClusterIdentity, ClusterMismatch, ClusterRequirement, ExpectedCluster,
     LogPosition,
 };
+pub use connection_tasks::ConnectionTasks;
 pub use credentials::{
     ClientStream, CredentialFiles, Credentials, Protocol, ServerStream, create_crypto_provider,
     read_pem,
