@@ -188,6 +188,11 @@ unsafe impl GlobalAlloc for CachingAllocator {
     }
 }
 
+/// Returns free pages to the kernel. mimalloc otherwise does that only during later allocations. Blocks.
+pub fn release_free_memory() {
+    mimalloc::collect(true);
+}
+
 #[cfg(test)]
 mod tests {
     use std::{hint::black_box, sync::mpsc, thread};

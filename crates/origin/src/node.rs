@@ -40,6 +40,7 @@ pub struct OriginNode {
     access_log: AccessLog,
     catalog: Catalog,
     relay: Relay,
+    tagging: Tagging,
     admission: Admission,
     revocations: Revocations,
     descriptor_exchange: DescriptorExchange,
@@ -176,7 +177,7 @@ impl OriginNode {
             admission: admission.clone(),
             access_log: access_log.clone(),
             store: store.clone(),
-            tagging,
+            tagging: tagging.clone(),
             token_signer,
         };
         let tag_demand = admission.tag_demand.clone();
@@ -301,6 +302,7 @@ impl OriginNode {
             access_log,
             catalog,
             relay,
+            tagging,
             admission,
             revocations,
             descriptor_exchange,
@@ -402,6 +404,11 @@ impl OriginNode {
         tokio::time::sleep(relay::DRAIN_NOTICE_PERIOD).await;
         self.leave_quorum().await;
         self.catalog.stop().await;
+        let tagging = self.tagging.clone();
+        tokio::task::spawn_blocking(move || {
+            tagging.get_cache().shrink_capacity();
+            splitkey_allocator::release_free_memory();
+        });
         splitkey_link::spawn_supervised(self.revocations.clone().follow_successors());
         self.descriptor_exchange.add_successor();
         splitkey_link::spawn_supervised(self.admission.clone().report_to_successors(

@@ -75,6 +75,14 @@ impl ChunkCache {
         }
     }
 
+    /// Empties the cache and gives up three quarters of its capacity, for a successor's cache.
+    pub fn shrink_capacity(&self) {
+        self.unused_capacity.store(0, Relaxed);
+        self.chunks.set_capacity(self.chunks.capacity() / 4);
+        // Scattered survivors would keep most of the allocator's pages resident.
+        self.chunks.clear();
+    }
+
     pub(super) fn get_store(&self) -> &BlobStore {
         &self.store
     }

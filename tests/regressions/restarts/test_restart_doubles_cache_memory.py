@@ -27,7 +27,7 @@ def download_files(cluster, names):
         require_condition(subprocess.run(command, check=False).returncode == 0, f"curl failed for {name}")
 
 
-@pytest.mark.bug("B637", xfail=True)
+@pytest.mark.bug("B637")
 def test_restart_doubles_cache_memory():
     settings = (f"tagging.memory_cache_size={CACHE_SIZE_MIB}MiB", "concentrate_load=true")
     origin_count = get_option("--origins", 1)
