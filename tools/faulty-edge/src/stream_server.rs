@@ -90,9 +90,12 @@ fn create_pieces(
     range: Range<u64>,
 ) -> BoxStream<'static, io::Result<Bytes>> {
     let injection = cache.get_injection();
-    let chunks = cache
-        .cache
-        .serve_stream(injection.substitute_blob(blob), range);
+    let reader = (cache.cache).open_stream(injection.substitute_blob(blob), range);
+    let chunks = stream::try_unfold(reader, async |mut reader| match reader.is_finished() {
+        true => Ok(None),
+        false => (reader.read_piece(usize::MAX).await).map(|piece| Some((piece, reader))),
+    });
+    let chunks = chunks.try_filter(|piece| std::future::ready(!piece.is_empty()));
     let content_injection = injection.clone();
     let records = chunks.map_err(io::Error::other).map_ok(move |chunk| {
         let chunk = content_injection.alter_content(chunk);
