@@ -56,7 +56,7 @@ struct Ring {
 }
 
 pub(crate) struct Cache {
-    capacity: usize,
+    pub capacity: usize,
     /// Estimated bytes of the stored pages that are in memory.
     pub size: AtomicUsize,
     /// Only threads that may block take it.

@@ -160,6 +160,7 @@ impl PageStore {
             MutexGuard::unlock_fair(writer);
         }
         database.record_collection()?;
+        database.empty_log();
         Ok(garbage.len())
     }
 }

@@ -1,18 +1,19 @@
 //! The SQLite table from a page's hash to its record.
 //!
-//! With a write-ahead log, a failed or slow write never affects a reader, and the process that a restart in
-//! place has replaced keeps reading (journal/catalog-on-disk.md).
+//! With a write-ahead log, a failed or slow write never affects a reader. The process that a restart in place
+//! has replaced keeps reading with an index of its own, so meanwhile the log only grows
+//! (journal/catalog-on-disk.md).
 
 use std::{
     fs::{self, File},
     io,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{
-        OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        Arc, OnceLock, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -21,9 +22,18 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, config::DbConfig};
 use rustix::fs::{Access, access};
 
-use crate::{PageHash, record::describe_invalid_data};
+use crate::{
+    PageHash,
+    log_index::{IndexedConnection, LogIndex},
+    record::describe_invalid_data,
+};
 
 const FILE_NAME: &str = "pages.sqlite";
+const LOG_FILE_NAME: &str = "pages.sqlite-wal";
+/// Where release 0.5.0 and other programs keep the log's index.
+const INDEX_FILE_NAME: &str = "pages.sqlite-shm";
+/// The length of the log, in SQLite's pages, at which a commit moves it into the database.
+const CHECKPOINT_PAGE_COUNT: u32 = 1000;
 /// Bounds the concurrent reads. Each connection takes two descriptors.
 const READER_COUNT: usize = 16;
 /// A low estimate.
@@ -60,8 +70,10 @@ pub(crate) struct Row {
 
 #[derive(Default)]
 pub(crate) struct Writer {
-    connection: Option<Connection>,
+    connection: Option<IndexedConnection>,
     is_closed: bool,
+    /// The log's length and time of modification when the index last matched it.
+    log_version: Option<(u64, SystemTime)>,
 }
 
 /// The directory is created by the first write.
@@ -69,10 +81,11 @@ pub(crate) struct Database {
     directory: PathBuf,
     /// Holds a shared lock for as long as this process may read.
     directory_handle: OnceLock<File>,
-    readers: [Mutex<Option<Connection>>; READER_COUNT],
+    readers: [Mutex<Option<IndexedConnection>>; READER_COUNT],
     /// Spreads the threads that find no idle reader.
     wait_count: AtomicUsize,
-    has_read_only_index: AtomicBool,
+    /// Ends with the last connection. The next one reads the log again.
+    log_index: Mutex<Weak<LogIndex>>,
     /// Of the file that has this store's pages.
     inode: OnceLock<u64>,
     writer: Mutex<Writer>,
@@ -92,24 +105,6 @@ fn convert_error(error: rusqlite::Error) -> io::Error {
     io::Error::new(kind, error)
 }
 
-/// `parameters` is the query of a SQLite URI.
-fn open_connection(
-    directory: &Path,
-    flags: OpenFlags,
-    parameters: &str,
-) -> rusqlite::Result<Connection> {
-    let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
-    let path = directory.join(FILE_NAME);
-    let path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
-    let connection = Connection::open_with_flags(format!("file:{path}?{parameters}"), flags)?;
-    // The log and its index stay, so that opening the database creates no file.
-    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-    connection.busy_timeout(BUSY_TIMEOUT)?;
-    // Opens the log's index.
-    connection.query_row("PRAGMA schema_version", [], |_| Ok(()))?;
-    Ok(connection)
-}
-
 fn read_counts(connection: &Connection) -> rusqlite::Result<Counts> {
     let query = "SELECT pages, bytes, live_pages, commits FROM counts";
     connection.query_row(query, [], |row| {
@@ -123,6 +118,31 @@ fn read_counts(connection: &Connection) -> rusqlite::Result<Counts> {
     })
 }
 
+/// Fails if the database has fewer than `min_commit_count` commits, as after the loss of its log.
+fn commit_changes(
+    connection: &Connection,
+    checkpoint_page_count: u32,
+    min_commit_count: u64,
+    write: impl FnOnce(&Connection) -> rusqlite::Result<[i64; 2]>,
+) -> io::Result<Counts> {
+    let prepare_transaction = || {
+        connection.pragma_update(None, "wal_autocheckpoint", checkpoint_page_count)?;
+        let transaction = connection.unchecked_transaction()?;
+        let update =
+            "UPDATE counts SET commits = commits + 1, pages = pages + ?, bytes = bytes + ?";
+        transaction.execute(update, write(&transaction)?)?;
+        Ok((read_counts(&transaction)?, transaction))
+    };
+    let (counts, transaction) = prepare_transaction().map_err(convert_error)?;
+    if counts.commit_count <= min_commit_count {
+        return Err(describe_invalid_data(format_args!(
+            "{FILE_NAME} has lost some of its {min_commit_count} commits"
+        )));
+    }
+    transaction.commit().map_err(convert_error)?;
+    Ok(counts)
+}
+
 impl Database {
     pub fn new(directory: PathBuf) -> Self {
         Self {
@@ -130,7 +150,7 @@ impl Database {
             directory_handle: OnceLock::new(),
             readers: Default::default(),
             wait_count: AtomicUsize::new(0),
-            has_read_only_index: AtomicBool::new(false),
+            log_index: Mutex::default(),
             inode: OnceLock::new(),
             writer: Mutex::default(),
             counts: Mutex::default(),
@@ -171,43 +191,62 @@ impl Database {
         }
     }
 
-    /// The first connection writes the log's index to a file. On a disk that refuses that, the index is
-    /// in memory, and no writer can join until these connections are closed.
-    fn open_reader(&self) -> io::Result<Connection> {
+    /// `parameters` is the query of a SQLite URI.
+    fn open_connection(&self, flags: OpenFlags, parameters: &str) -> io::Result<IndexedConnection> {
         self.lock_directory()?;
-        let open = |parameters| {
-            open_connection(
-                &self.directory,
-                OpenFlags::SQLITE_OPEN_READ_ONLY,
-                parameters,
-            )
+        let index = {
+            let mut shared_index = self.log_index.lock();
+            let index = shared_index.upgrade().unwrap_or_default();
+            *shared_index = Arc::downgrade(&index);
+            index
         };
-        let connection = open("").or_else(|_| {
-            self.has_read_only_index.store(true, Relaxed);
-            open(match self.is_frozen_without_log() {
-                true => "immutable=1",
-                false => "readonly_shm=1",
-            })
-        });
-        connection.map_err(convert_error)
+        let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX | OpenFlags::SQLITE_OPEN_URI;
+        let path = self.directory.join(FILE_NAME);
+        let path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        let open = || {
+            let connection =
+                Connection::open_with_flags(format!("file:{path}?{parameters}"), flags)?;
+            let connection = IndexedConnection::new(connection, index);
+            // The log stays, so that opening the database creates no file.
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+            connection.busy_timeout(BUSY_TIMEOUT)?;
+            // Opens the log.
+            connection.query_row("PRAGMA schema_version", [], |_| Ok(()))?;
+            Ok(connection)
+        };
+        open().map_err(convert_error)
     }
 
-    /// Tells whether the log or its index is absent and cannot be created, and no commit is in the log.
-    /// SQLite opens such a database only as immutable.
-    fn is_frozen_without_log(&self) -> bool {
-        let [log_length, index_length] = ["wal", "shm"].map(|suffix| {
-            let metadata = fs::metadata(self.directory.join(format!("{FILE_NAME}-{suffix}")));
-            metadata
-                .map(|file| file.len())
-                .map_err(|error| error.kind())
-        });
-        const ABSENT: Result<u64, io::ErrorKind> = Err(io::ErrorKind::NotFound);
-        matches!((log_length, index_length), (ABSENT, _) | (Ok(0), ABSENT))
-            && access(&self.directory, Access::WRITE_OK).is_err()
+    fn open_reader(&self) -> io::Result<IndexedConnection> {
+        // Without a log, and the right to create one, SQLite opens a database only as immutable.
+        let is_immutable = matches!(self.directory.join(LOG_FILE_NAME).try_exists(), Ok(false))
+            && access(&self.directory, Access::WRITE_OK).is_err();
+        let parameters = if is_immutable { "immutable=1" } else { "" };
+        self.open_connection(OpenFlags::SQLITE_OPEN_READ_ONLY, parameters)
+    }
+
+    fn read_log_version(&self) -> Option<(u64, SystemTime)> {
+        let metadata = fs::metadata(self.directory.join(LOG_FILE_NAME)).ok()?;
+        Some((metadata.len(), metadata.modified().ok()?))
+    }
+
+    /// Closes all connections, and with them the index, if another process has written to the log.
+    fn discard_outdated_index(&self, writer: &mut Writer) {
+        let Some(version) = self.read_log_version() else {
+            return;
+        };
+        if writer.log_version.replace(version) != Some(version) {
+            let _readers = self.close_readers();
+            writer.connection = None;
+        }
     }
 
     /// Returns `None` if the database has not been created.
-    fn acquire_reader(&self) -> io::Result<Option<MutexGuard<'_, Option<Connection>>>> {
+    fn acquire_reader(&self) -> io::Result<Option<MutexGuard<'_, Option<IndexedConnection>>>> {
+        // A replaced process needs none of its successor's pages.
+        if let Some(mut writer) = self.writer.try_lock().filter(|writer| !writer.is_closed) {
+            self.discard_outdated_index(&mut writer);
+        }
         let idle_reader = self.readers.iter().find_map(Mutex::try_lock);
         let mut reader = idle_reader.unwrap_or_else(|| {
             let index = self.wait_count.fetch_add(1, Relaxed);
@@ -258,11 +297,30 @@ impl Database {
 
     /// The caller verifies the record.
     pub fn read_record(&self, hash: PageHash) -> io::Result<Option<Bytes>> {
-        self.run_query(|connection| {
+        let query = |connection: &Connection| {
             let mut query = connection.prepare_cached("SELECT record FROM pages WHERE hash = ?")?;
             let record = query.query_row([hash.0], |row| row.get::<_, Vec<u8>>(0));
             Ok(record.optional()?.map(Bytes::from))
-        })
+        };
+        let result = self.run_query(query);
+        // A successor of release 0.5.0 makes checkpoints under this process's index.
+        if !matches!(result, Ok(Some(_)))
+            && self
+                .writer
+                .try_lock()
+                .is_some_and(|writer| writer.is_closed)
+        {
+            drop(self.close_readers());
+            return self.run_query(query);
+        }
+        result
+    }
+
+    /// No reader opens a connection while the result exists.
+    fn close_readers(&self) -> Vec<MutexGuard<'_, Option<IndexedConnection>>> {
+        let mut readers = Vec::from_iter(self.readers.iter().map(Mutex::lock));
+        readers.iter_mut().for_each(|reader| **reader = None);
+        readers
     }
 
     /// Makes the next reads go to the file again.
@@ -319,23 +377,18 @@ impl Database {
 
     /// Waits for a running write, and refuses all later ones.
     pub fn close_writer(&self) {
-        *self.writer.lock() = Writer {
-            connection: None,
-            is_closed: true,
-        };
+        let mut writer = self.writer.lock();
+        (writer.connection, writer.is_closed) = (None, true);
+        // While a process of release 0.5.0 has this file open, another one would trust its content.
+        let _ = fs::remove_file(self.directory.join(INDEX_FILE_NAME));
     }
 
-    fn open_writer(&self) -> io::Result<Connection> {
+    fn open_writer(&self) -> io::Result<IndexedConnection> {
         self.check_file_identity()?;
         fs::create_dir_all(&self.directory)?;
         let handle = self.lock_directory()?;
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
-        let must_close_readers = self.has_read_only_index.swap(false, Relaxed);
-        let mut readers =
-            Vec::from_iter((self.readers.iter().filter(|_| must_close_readers)).map(Mutex::lock));
-        readers.iter_mut().for_each(|reader| **reader = None);
-        let connection = open_connection(&self.directory, flags, "").map_err(convert_error)?;
-        drop(readers);
+        let connection = self.open_connection(flags, "")?;
         connection.execute_batch(SCHEMA).map_err(convert_error)?;
         handle.sync_all()?;
         File::open(self.directory.join(".."))?.sync_all()?;
@@ -349,23 +402,27 @@ impl Database {
         writer: &mut Writer,
         write: impl FnOnce(&Connection) -> rusqlite::Result<[i64; 2]>,
     ) -> io::Result<()> {
-        let mut connection = match writer.connection.take() {
-            Some(connection) => connection,
-            None if writer.is_closed => return Err(io::Error::other("the page store is closed")),
-            None => self.open_writer()?,
-        };
+        if writer.is_closed {
+            return Err(io::Error::other("the page store is closed"));
+        }
+        self.discard_outdated_index(writer);
         let commit = || {
-            let transaction = connection.transaction()?;
-            let update =
-                "UPDATE counts SET commits = commits + 1, pages = pages + ?, bytes = bytes + ?";
-            transaction.execute(update, write(&transaction)?)?;
-            let counts = read_counts(&transaction)?;
-            transaction.commit().map(|()| counts)
+            let connection = (writer.connection.take()).map_or_else(|| self.open_writer(), Ok)?;
+            // A checkpoint would change the files under the other process's index.
+            let checkpoint_page_count = match self.has_other_reader()? {
+                true => 0,
+                false => CHECKPOINT_PAGE_COUNT,
+            };
+            let min_commit_count = self.counts.lock().commit_count;
+            let counts =
+                commit_changes(&connection, checkpoint_page_count, min_commit_count, write)?;
+            self.check_file_identity()?;
+            (*self.counts.lock(), writer.connection) = (counts, Some(connection));
+            Ok(())
         };
-        let counts = { commit }().map_err(convert_error)?;
-        self.check_file_identity()?;
-        (*self.counts.lock(), writer.connection) = (counts, Some(connection));
-        Ok(())
+        let result = { commit }();
+        writer.log_version = self.read_log_version();
+        result
     }
 
     /// Also replaces damaged copies of the records.
@@ -412,11 +469,16 @@ impl Database {
         })
     }
 
-    /// Moves the log into the database, if that succeeds at once. A start then reads no log, and damage to
-    /// the log loses nothing.
+    /// Moves the log into the database, unless another process reads it or a read outlasts `BUSY_TIMEOUT`.
+    /// A start then reads no log, and damage to the log loses nothing.
     pub fn empty_log(&self) {
-        if let Some(connection) = &self.lock_writer().connection {
+        let mut writer = self.lock_writer();
+        self.discard_outdated_index(&mut writer);
+        if let Some(connection) = &writer.connection
+            && matches!(self.has_other_reader(), Ok(false))
+        {
             let _ = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
+            writer.log_version = self.read_log_version();
         }
     }
 

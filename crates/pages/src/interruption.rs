@@ -22,7 +22,7 @@ thread_local! {
 #[derive(Debug, thiserror::Error)]
 #[error("cannot read page {hash:?} of the catalog: {cause}")]
 pub struct ReadError {
-    pub(crate) hash: PageHash,
+    pub hash: PageHash,
     pub(crate) cause: io::Error,
 }
 

@@ -15,6 +15,7 @@ mod held_pages;
 mod interruption;
 mod link;
 mod local_cache;
+mod log_index;
 mod map;
 mod record;
 mod scrub;

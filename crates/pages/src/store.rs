@@ -266,8 +266,9 @@ impl PageStore {
     }
 
     /// Takes those of `records` that replace unreadable pages. They are readable even if the write
-    /// fails. Blocks.
+    /// fails, unless [`Self::limit_buffer`] does. Blocks.
     pub fn repair_pages(&self, records: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
+        self.limit_buffer()?;
         for record in records {
             let hash = PageHash::from_record(&record);
             if self.unreadable.lock().remove(&hash) {
@@ -291,6 +292,14 @@ impl PageStore {
             return Ok(());
         }
         self.flush_buffer(MAX_TRANSACTION_LENGTH - 1)
+    }
+
+    /// Like [`Self::flush_full_buffer`], but fails only once the write buffer also exceeds the cache's capacity.
+    pub(crate) fn limit_buffer(&self) -> io::Result<()> {
+        match self.flush_full_buffer() {
+            Err(_) if self.buffer.lock().length <= self.cache.capacity => Ok(()),
+            result => result,
+        }
     }
 
     /// Commits at least once, and until at most `max_length` bytes are left in the write buffer.

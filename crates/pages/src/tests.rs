@@ -431,3 +431,99 @@ fn nested_maps_are_inlined_while_small() {
     let export = Export::new(Directory([(1, small)].into_iter().collect())).unwrap();
     assert_eq!(export.get_manifest().list_roots().unwrap(), []);
 }
+
+#[test]
+fn store_maps_no_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let saved = open_store(directory.path()).save_value(&create_map(2000, 0));
+    let (store, map) = reopen_map(directory.path(), &saved.unwrap().manifest);
+    store.save_value(&create_map(2000, 1)).unwrap();
+    assert_eq!(list_items(&map), list_items(&create_map(2000, 0)));
+    let mappings = fs::read_to_string("/proc/self/maps").unwrap();
+    assert!(!mappings.contains(directory.path().to_str().unwrap()));
+}
+
+/// As in a restart in place.
+#[test]
+fn closed_store_keeps_reading_while_its_successor_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_length = |name| {
+        let path = directory.path().join("pages").join(name);
+        fs::metadata(path).unwrap().len()
+    };
+    let saved = open_store(directory.path()).save_value(&create_map(2000, 0));
+    let (predecessor, map) = reopen_map(directory.path(), &saved.unwrap().manifest);
+    predecessor.close();
+    let (successor, initial_length) = (open_store(directory.path()), get_length("pages.sqlite"));
+    let save_version = |version| successor.save_value(&create_map(20_000, version)).unwrap();
+    let mut version = 0;
+    while get_length("pages.sqlite-wal") < 20 << 20 {
+        version += 1;
+        save_version(version);
+        assert_eq!(list_items(&map), list_items(&create_map(2000, 0)));
+        assert_eq!(get_length("pages.sqlite"), initial_length);
+    }
+    let expected = list_items(&create_map(20_000, version));
+    let manifest = save_version(version).manifest;
+    assert_eq!(
+        list_items(&reopen_map(directory.path(), &manifest).1),
+        expected
+    );
+    drop((predecessor, map));
+    save_version(version);
+    assert_eq!(get_length("pages.sqlite-wal"), 0);
+    assert_eq!(
+        list_items(&reopen_map(directory.path(), &manifest).1),
+        expected
+    );
+}
+
+#[test]
+fn concurrent_reads_are_unaffected_by_commits_and_checkpoints() {
+    let directory = tempfile::tempdir().unwrap();
+    let saved = open_store(directory.path()).save_value(&create_map(5000, 0));
+    let (store, map) = reopen_map(directory.path(), &saved.unwrap().manifest);
+    let expected = list_items(&create_map(5000, 0));
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for version in 1..30 {
+                store.save_value(&create_map(5000, version)).unwrap();
+                store.collect_garbage().unwrap();
+            }
+        });
+        let writer = Arc::new(writer);
+        for _ in 0..4 {
+            let (writer, map, expected) = (writer.clone(), &map, &expected);
+            scope.spawn(move || {
+                while !writer.is_finished() {
+                    assert_eq!(list_items(map), *expected);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn save_fails_after_the_log_has_lost_commits() {
+    let directory = tempfile::tempdir().unwrap();
+    let saved = open_store(directory.path()).save_value(&create_map(2000, 0));
+    // It prevents checkpoints.
+    let _other_reader = reopen_map(directory.path(), &saved.unwrap().manifest);
+    let (store, map) = (open_store(directory.path()), create_map(2000, 1));
+    store.save_value(&map).unwrap();
+    fs::write(directory.path().join("pages/pages.sqlite-wal"), b"").unwrap();
+    let error = store.save_value(&map).err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+}
+
+#[test]
+fn pull_to_unwritable_store_has_bounded_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("file"), b"").unwrap();
+    let (store, mut map) = (open_store(&directory.path().join("file")), Map::default());
+    for key in 0..1000 {
+        map.insert(key, key.to_string() + &"x".repeat(100_000));
+    }
+    assert!(pull_map(&store, &map, usize::MAX).0.is_err());
+    assert!(store.get_statistics().stored_size < 70 << 20);
+}

@@ -179,8 +179,8 @@ impl PageStore {
 
     /// Returns the value of `manifest` after it has requested the pages that this store lacks. `fetch`
     /// returns the records of at least the first hash, in order. The pages of a failed call are kept for the
-    /// next. They are durable only after [`Self::save_value`], and stay in memory while the disk refuses
-    /// them. Blocks.
+    /// next. They are durable only after [`Self::save_value`]. While the disk refuses them, they stay in
+    /// memory, and the call fails once they exceed the cache's capacity. Blocks.
     pub fn pull_value<T: DeserializeOwned>(
         self: &Arc<Self>,
         manifest: &Manifest,
@@ -188,7 +188,7 @@ impl PageStore {
     ) -> io::Result<T> {
         let _guard = self.collector.exclude_collections();
         self.pull_pages(manifest.list_roots()?, &mut |hashes| {
-            let _ = self.flush_full_buffer();
+            self.limit_buffer()?;
             fetch(hashes)
         })?;
         self.decode_manifest(manifest)

@@ -70,7 +70,7 @@ def test_read_only_copy_without_auxiliary_file_is_restored(cluster: Cluster) -> 
     cluster.publish_files(FILES)
     run_checked(cluster, "backup", backup)
     for suffix in [] if IS_CONTROL else ARGUMENTS:
-        (backup / f"pages-1/pages.sqlite{suffix}").unlink()
+        (backup / f"pages-1/pages.sqlite{suffix}").unlink(missing_ok=suffix == "-shm")
     origin = cluster.origins[0]
     cluster.kill_node(origin)
     shutil.rmtree(origin["data_directory"])
@@ -113,7 +113,7 @@ def test_damaged_page_of_preserved_catalog_is_reported() -> None:
     assert result.returncode == (0 if IS_CONTROL else 1)
 
 
-@pytest.mark.bug("B544", xfail=True)
+@pytest.mark.bug("B544")
 def test_backup_is_written_without_shared_memory_mappings(cluster: Cluster) -> None:
     """SQLite maps the log's index, which FUSE refuses with `direct_io`. Release 0.4.0 wrote such a backup."""
     server_directory, transport = cluster.directory / "server", cluster.directory / "transport"

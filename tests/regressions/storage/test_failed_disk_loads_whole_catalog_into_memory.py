@@ -26,7 +26,7 @@ MAX_GROWTH_MIB = 150
 PATHS = [f"{index % 100}/{index:0230}" for index in range(50_000)]
 
 
-@pytest.mark.bug("B617", xfail=True)
+@pytest.mark.bug("B617")
 def test_failed_disk_loads_whole_catalog_into_memory():
     with (
         ConsensusCluster(3, 1, origin_settings=["consensus.catalog_cache_size=8MiB"]) as cluster,

@@ -75,6 +75,10 @@ impl PageStores {
         stores.earlier.push(Arc::downgrade(&previous.store));
         // Closing a database waits for the disk.
         drop(stores);
+        // Each has an index of its own, so only one may write.
+        if previous.number == number {
+            previous.store.close();
+        }
         selected.store
     }
 
