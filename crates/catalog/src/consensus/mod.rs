@@ -20,6 +20,7 @@ mod barrier;
 mod network;
 mod silence;
 mod snapshot_transfer;
+mod state_replacement;
 mod storage;
 mod transport;
 mod view;

@@ -3,32 +3,25 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
 use bytes::Bytes;
 use splitkey_link::{Endpoint, wait_for_tick};
-use splitkey_pages::{Export, PageHash, PageScrub, PageStore, catch_read_error};
-use tokio::{task::spawn_blocking, time::sleep};
+use splitkey_pages::{Export, PageHash, PageScrub, PageStore};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::{
-    Catalog,
-    errors::ProposeError,
-    messages::Request,
-    metrics::METRICS,
-    node::Node,
-    snapshot_transfer::{guard_transfer, receive_state},
-    transport::run_with_timeout,
+    Catalog, messages::Request, metrics::METRICS, node::Node, storage::MIN_PERIODIC_SAVE_INTERVAL,
     types::get_newest_members,
 };
-use crate::state::{CatalogState, Command};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SAVE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const COLLECTION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const PAGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A store that has needed this many repairs is replaced, because a scan finds one damaged page at a time.
 const MAX_REPAIRED_PAGE_COUNT: usize = 16;
-/// Checks after which a page that no peer has sent counts as unobtainable.
-const MAX_REPAIR_ATTEMPT_COUNT: usize = 3;
 
 const SCRUB_BATCH_LENGTH: usize = 32;
 /// The bytes that a page counts toward the scrub rate, since each one costs a seek.
@@ -92,6 +85,9 @@ impl Node {
             states.mark_unchanged();
             match state.is_save_due() {
                 true => drop(state.save_state().await),
+                false if state.has_unsaved_changes() => {
+                    drop(timeout(MIN_PERIODIC_SAVE_INTERVAL, states.changed()).await)
+                }
                 false => drop(states.changed().await),
             }
         }
@@ -139,46 +135,14 @@ impl Node {
             for store in state.pages.list_open() {
                 if store.has_unreadable_pages() {
                     METRICS.disk_errors.inc();
-                    unreadable_count += self.repair_pages(store, &mut repaired_count).await;
+                    unreadable_count += self.repair_pages(store, &mut repaired_count).await.len();
                 }
             }
             METRICS.unreadable_pages.set(unreadable_count as i64);
         }
     }
 
-    /// Runs beside [`Self::run_page_repair`], because the write of a copied state may wait for a repair.
-    /// Never returns.
-    pub(super) async fn run_state_replacement(&self) {
-        let (state, mut attempt_count) = (&self.storage.state, 0);
-        loop {
-            wait_for_tick(CHECK_INTERVAL).await;
-            let is_stuck = state.is_apply_blocked() || state.pages.is_replacing();
-            attempt_count = if is_stuck { attempt_count + 1 } else { 0 };
-            if attempt_count >= MAX_REPAIR_ATTEMPT_COUNT {
-                attempt_count = 0;
-                self.replace_unreadable_state().await;
-                // Without a peer's state, an idle origin would not fill the new store before its next start.
-                if state.pages.is_replacing() {
-                    let _ = state.try_save_state().await;
-                }
-            }
-        }
-    }
-
-    /// A sole origin has no peer to repair a page from, and an entry that needs that page would stop all
-    /// serving for good. So it applies `command` to a copy of its state first.
-    pub(super) async fn check_readability(&self, command: &Command) -> Result<(), ProposeError> {
-        let store = self.storage.state.pages.get_current().store;
-        if !self.is_only_member() || store.get_statistics().stored_size == 0 {
-            return Ok(());
-        }
-        let (applied, command) = (self.storage.state.get_applied(), command.clone());
-        let apply_to_copy = move || drop(CatalogState::clone(&applied.catalog).apply(command));
-        (run_blocking(|| catch_read_error(apply_to_copy)).await)
-            .map_err(|error| ProposeError::NotCommitted(error.to_string()))
-    }
-
-    fn list_peers(&self) -> Vec<Endpoint> {
+    pub(super) fn list_peers(&self) -> Vec<Endpoint> {
         let membership = self.storage.state.get_applied().progress.membership.clone();
         let members = get_newest_members(membership.membership()).into_values();
         let mut peers = Vec::from_iter(members.map(|(_, member)| member.endpoint.clone()));
@@ -205,8 +169,12 @@ impl Node {
         reply.await.unwrap_or_default()
     }
 
-    /// Returns the number of pages that remain unreadable. `repaired_count` is that of the current store.
-    async fn repair_pages(&self, store: Arc<PageStore>, repaired_count: &mut usize) -> usize {
+    /// Returns the pages that remain unreadable. `repaired_count` is that of the current store.
+    pub(super) async fn repair_pages(
+        &self,
+        store: Arc<PageStore>,
+        repaired_count: &mut usize,
+    ) -> Vec<PageHash> {
         let recheck_pages = || {
             let store = store.clone();
             run_blocking(move || store.recheck_unreadable_pages())
@@ -240,7 +208,7 @@ impl Node {
                 run_blocking(move || state.pages.replace_damaged_store()).await;
             }
         }
-        hashes.len()
+        hashes
     }
 
     /// Returns those of the pages that this origin has, including any that no snapshot has written yet.
@@ -249,64 +217,11 @@ impl Node {
         let export = run_blocking(move || Export::new(stored)).await?;
         // The applied state may share no page with the snapshot that the requester is installing.
         let stores = self.storage.state.pages.list_open();
-        Ok(run_blocking(move || export.find_records(&hashes, stores)).await)
-    }
-
-    /// For when the peers have gone past the state that this origin cannot read.
-    async fn replace_unreadable_state(&self) {
-        if self.storage.state.is_apply_blocked() {
-            self.transfer_leadership().await;
-        }
-        for peer in self.list_peers() {
-            match self.copy_state_from(&peer).await {
-                Ok(()) => {
-                    return tracing::warn!(source = peer.name, "replaced the damaged catalog");
-                }
-                Err(error) => tracing::warn!("cannot copy the catalog of {}: {error:#}", peer.name),
-            }
-        }
-    }
-
-    /// Keeps the log and the vote, so nothing that this origin has acknowledged is lost.
-    async fn copy_state_from(&self, peer: &Endpoint) -> anyhow::Result<()> {
-        let state = &self.storage.state;
-        let (store, mut connection) = (
-            state.pages.get_current().store,
-            self.transport.connect(peer).await?,
-        );
-        let _guard = guard_transfer(connection.get_ref().get_ref().0)?;
-        let request = async {
-            connection.send_message(&Request::GetState).await?;
-            connection.receive_reply::<()>().await
+        let find_records = move || match export.find_records(&hashes, stores.clone()) {
+            // The only intact copy may be in this origin's memory.
+            records if records.is_empty() => stores[0].encode_cached_pages(&hashes),
+            records => records,
         };
-        run_with_timeout(self.transport.get_request_timeout(), request).await?;
-        let (applied, _) = receive_state(connection, store.clone()).await?;
-        // Raft stays stopped until the state is on the disk, so a store that refuses it must fail before that.
-        let (saving_state, stored) = (state.clone(), applied.catalog.to_stored_state());
-        run_blocking(move || saving_state.pages.save_value(&store, &stored)).await?;
-        let log_id = applied.progress.log_id.context("it is empty")?;
-        // The applied position may not go back, because barriers have seen it.
-        let is_usable = || {
-            self.storage.log.contains_entry(&log_id)
-                && Some(log_id) >= state.get_applied().progress.log_id
-        };
-        ensure!(
-            is_usable(),
-            "entry {log_id} is not ahead in this origin's log"
-        );
-        let replace_state = async {
-            ensure!(
-                is_usable(),
-                "this origin has applied entries after {log_id}"
-            );
-            state.replace_state(Arc::new(applied));
-            state
-                .pages
-                .list_open()
-                .iter()
-                .for_each(|store| store.forget_unreadable_pages());
-            Ok(())
-        };
-        (self.restart_raft(self.get_position().node_id, replace_state)).await?
+        Ok(run_blocking(find_records).await)
     }
 }

@@ -47,6 +47,8 @@ pub(super) struct Draft {
     /// What the commit makes of [`Site::symlinks_changed_at`] at least, if it puts or removes a symlink.
     min_symlink_date: Option<u64>,
 
+    /// Set if it lacks the publication's batches, because one needed an unreadable page.
+    pub is_incomplete: bool,
     pub footprint: Footprint,
     pub history_usage: HistoryUsage,
     pub archive_changes: ArchiveChanges,
@@ -68,6 +70,7 @@ impl Draft {
             mark_size: 0,
             min_symlink_date: None,
 
+            is_incomplete: false,
             footprint: Footprint::new(prefix),
             history_usage: HistoryUsage::default(),
             archive_changes: ArchiveChanges::default(),

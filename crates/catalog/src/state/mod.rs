@@ -14,6 +14,7 @@ mod history;
 mod limits;
 mod merge;
 mod migration;
+mod partial_replay;
 mod path;
 mod prefetch;
 mod prefix_set;
@@ -55,6 +56,7 @@ pub use generations::{
 };
 pub use limits::CommitLimits;
 use migration::{EarlierFormat, FrozenState};
+pub(crate) use partial_replay::PartialReplay;
 pub use path::{CatalogPath, Escaped, InvalidPath, MAX_PATH_LENGTH};
 use publication::Publication;
 pub use quota::Quota;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use splitkey_pages::catch_read_error;
 use splitkey_store::BlobRef;
 
 use super::{
@@ -73,7 +74,7 @@ impl Publication {
     }
 
     /// Frees all but the reservations, which a retry of the publish may need.
-    fn discard_draft(&mut self, phase: Phase) {
+    pub fn discard_draft(&mut self, phase: Phase) {
         (self.batches, self.draft) = Default::default();
         self.phase = phase;
     }
@@ -236,27 +237,57 @@ impl CatalogState {
     /// Applies each publication's batches again, to its tree in `base_trees` or else to the current
     /// one. Nothing else that they depend on has changed, or they would have conflicted. One whose
     /// batches are rejected, as those of an earlier format can be, conflicts.
+    ///
+    /// A draft that needs an unreadable page stays incomplete, so that the state can serve other paths.
     pub(super) fn rebuild_drafts(&mut self, mut base_trees: BTreeMap<PublicationId, Tree>) {
         let mut publications = BTreeMap::clone(&self.publications);
         for (id, publication) in publications.iter_mut().filter(|(_, own)| own.can_commit()) {
-            let publication = Arc::make_mut(publication);
             let mut draft = self.create_draft(publication, base_trees.remove(id));
-            let mut path_count = 0;
-            let result = (publication.batches.iter().flat_map(|batch| batch.iter())).try_for_each(
-                |change| {
-                    publication
-                        .apply_change(&mut draft, change, &mut path_count)
-                        .map(drop)
-                },
-            );
-            match result {
-                Ok(()) => {
-                    (publication.draft, publication.staged_path_count) = (Some(draft), path_count)
-                }
-                Err(_) => publication.discard_draft(Phase::Conflicted),
+            draft.is_incomplete = true;
+            Arc::make_mut(publication).draft = Some(draft);
+            if let Ok(complete) = catch_read_error(|| self.complete_publication(publication)) {
+                *publication = complete;
             }
         }
         self.publications = Arc::new(publications);
+    }
+
+    /// Returns `publication` with all its batches in its draft.
+    pub(super) fn complete_publication(&self, publication: &Arc<Publication>) -> Arc<Publication> {
+        let Some(incomplete) = (publication.draft.as_ref()).filter(|draft| draft.is_incomplete)
+        else {
+            return publication.clone();
+        };
+        let mut draft = self.create_draft(publication, Some(incomplete.get_base_tree().clone()));
+        let (mut publication, mut path_count) = (Publication::clone(publication), 0);
+        let result =
+            (publication.batches.iter().flat_map(|batch| batch.iter())).try_for_each(|change| {
+                (publication.apply_change(&mut draft, change, &mut path_count)).map(drop)
+            });
+        match result {
+            Ok(()) => {
+                (publication.draft, publication.staged_path_count) = (Some(draft), path_count)
+            }
+            Err(_) => publication.discard_draft(Phase::Conflicted),
+        }
+        Arc::new(publication)
+    }
+
+    /// Returns the publications whose drafts needed an unreadable page when this state was loaded.
+    pub fn list_incomplete_drafts(&self) -> Vec<PublicationId> {
+        let publications = self.publications.iter();
+        (publications
+            .filter(|(_, own)| own.draft.as_ref().is_some_and(|draft| draft.is_incomplete)))
+        .map(|(id, _)| *id)
+        .collect()
+    }
+
+    /// Must precede whatever depends on a draft's content or size.
+    fn complete_drafts(&mut self) {
+        for id in self.list_incomplete_drafts() {
+            let publication = self.complete_publication(&self.publications[&id]);
+            Arc::make_mut(&mut self.publications).insert(id, publication);
+        }
     }
 
     pub(super) fn stage_batch(
@@ -265,6 +296,7 @@ impl CatalogState {
         batch_index: usize,
         changes: Arc<[Change]>,
     ) -> Outcome {
+        self.complete_drafts();
         let mut publication = self.copy_publication(id)?;
         if publication.batches.get(batch_index) == Some(&changes) {
             return Ok(self.generation);
@@ -356,6 +388,7 @@ impl CatalogState {
             description,
             limits,
         } = request;
+        self.complete_drafts();
         if let Some(outcome) = self.get_outcome(id) {
             return outcome;
         }

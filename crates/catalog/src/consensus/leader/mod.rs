@@ -1,6 +1,7 @@
 //! Requests that only the leader can execute, and their forwarding from other origins.
 
 mod log_space;
+mod preview;
 mod quorum_loss;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     config::COMMIT_TIMEOUT,
+    encoding::decode_message,
     errors::ProposeError,
     membership::Admission,
     messages::{LeaderRequest, MemberChange, Request},
@@ -63,7 +65,6 @@ impl Node {
         command: Command,
         proposal: Proposal,
     ) -> Result<Outcome, ProposeError> {
-        self.check_readability(&command).await?;
         let voters_version = proposal.voters_version;
         let is_skipped = |applied: &Applied| applied.catalog.get_read_groups().skips(&command);
         let mut needs_prepare = is_skipped(&self.storage.state.get_applied());
@@ -161,6 +162,25 @@ impl Node {
         {
             return LeaderReply::Finished(Err(error));
         }
+        let command = match &request {
+            LeaderRequest::Propose(proposal) => match decode_message(&proposal.command) {
+                Ok(command) => Some(command),
+                Err(error) => {
+                    return LeaderReply::Finished(Err(ProposeError::NotCommitted(
+                        error.to_string(),
+                    )));
+                }
+            },
+            LeaderRequest::PrepareAndPropose { command, .. } => Some(command.clone()),
+            _ => None,
+        };
+        let _guard = match command {
+            Some(command) => match self.preview_command(&raft, &command).await {
+                Ok(guard) => guard,
+                Err(reply) => return reply,
+            },
+            None => None,
+        };
         let (id, change) = match request {
             LeaderRequest::Propose(proposal) => {
                 let membership = metrics.membership_config.membership();

@@ -88,7 +88,10 @@ impl Catalog {
                 .ok()
                 .filter(|_| node.check_not_replaced().is_ok())
             {
-                Some((command, version)) => change.commit(&raft, command, Some(version)).await,
+                Some((command, version)) => match node.preview_command(&raft, &command).await {
+                    Ok(_guard) => change.commit(&raft, command, Some(version)).await,
+                    Err(reply) => reply,
+                },
                 None => {
                     let abort = OpenChangeCommand::Abort(vec![change.number]);
                     let _ = node.write_group_command(&raft, abort).await;

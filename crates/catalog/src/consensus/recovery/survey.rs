@@ -11,10 +11,7 @@ use super::{
     report::{Report, ReportDetails, Reports},
 };
 use crate::{
-    consensus::{
-        errors::RequestError, messages::Request, node::Node, storage::DiskCondition,
-        types::get_newest_members,
-    },
+    consensus::{errors::RequestError, messages::Request, node::Node, types::get_newest_members},
     state::FormatVersion,
 };
 
@@ -53,9 +50,6 @@ impl Node {
         }
         // The configuration file may have listed a removed origin when this process read it.
         let members = get_newest_members(progress.membership.membership());
-        // A sole origin has no better copy to wait for, and serves the paths that it can read.
-        let has_unreadable_pages = members.len() > 1
-            && (self.storage.state.pages.get_current().store).has_unreadable_pages();
         let awaited = self.awaited_origins.lock();
         let configured = (self.transport.configured.iter())
             .filter(|origin| {
@@ -64,10 +58,7 @@ impl Node {
             .chain(&*awaited);
         Report {
             node_id: self.get_position().node_id,
-            condition: match metadata.condition {
-                DiskCondition::Intact if has_unreadable_pages => DiskCondition::Damaged,
-                condition => condition,
-            },
+            condition: metadata.condition,
             epoch: metadata.epoch,
             last_log_id: log.get_last_log_id().max(progress.log_id),
             applied: progress.log_id,

@@ -235,6 +235,19 @@ impl LogStore {
         }
     }
 
+    /// Removes the entries up to `log_id`, or all if the log lacks that one. The snapshot file must be about
+    /// to have it, and Raft must be stopped.
+    pub fn purge_entries(&self, log_id: LogId) {
+        let mut log = self.0.lock();
+        if !log.content.contains(&log_id) {
+            log.content.clear();
+        }
+        log.content.purge_entries(log_id);
+        let metadata = &mut log.content.metadata;
+        metadata.epoch = metadata.epoch.max(get_epoch(&log_id.leader_id));
+        log.rewrite_file();
+    }
+
     pub(super) async fn clear(&self) {
         {
             let mut log = self.0.lock();

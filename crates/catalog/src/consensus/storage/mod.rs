@@ -24,7 +24,7 @@ use std::{
 use anyhow::Context;
 use backon::{BlockingRetryable, ConstantBuilder};
 use splitkey_pages::list_stores;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 pub use self::{
     blob_index::{BlobIndex, ReleasedBlobs, RetainedBlobs},
@@ -32,7 +32,7 @@ pub use self::{
     log_store::LogStore,
     restore_directory::RestoreDirectory,
     snapshot_file::{SnapshotContent, read_snapshot, write_snapshot},
-    state_machine::{Applied, Progress, StateMachine, StateStore},
+    state_machine::{Applied, MIN_PERIODIC_SAVE_INTERVAL, Progress, StateMachine, StateStore},
 };
 use self::{
     directory::{DAMAGED_EXTENSION, DIVERGED_EXTENSION, Directory, LOG_FILE, SNAPSHOT_FILE},
@@ -73,6 +73,8 @@ pub struct Storage {
     pub blob_index: Arc<BlobIndex>,
     /// Has a permit taken for each byte of the large commands that this leader is committing.
     pub proposed_bytes: Semaphore,
+    /// While a page is unreadable, this leader holds it from the preview of a command until that is applied.
+    pub preview_lock: Mutex<()>,
     directory: Arc<Directory>,
 }
 
@@ -126,6 +128,7 @@ impl Storage {
                 cache_size / BLOB_INDEX_CACHE_DIVISOR,
             )),
             proposed_bytes: Semaphore::new(Semaphore::MAX_PERMITS),
+            preview_lock: Mutex::default(),
             directory,
         })
     }

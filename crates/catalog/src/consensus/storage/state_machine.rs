@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{Stream, TryStreamExt};
@@ -37,9 +37,9 @@ use crate::{
     consensus::{
         encoding::decode_message,
         position::SharedPosition,
-        types::{Entry, LogHistory, LogId, StoredMembership, Types},
+        types::{Entry, LogHistory, LogId, Proposal, StoredMembership, Types},
     },
-    state::{CatalogState, FormatVersion, Outcome, PublicationId},
+    state::{CatalogState, FormatVersion, Outcome, PartialReplay, PublicationId},
 };
 
 /// The snapshot file is written when the log after it exceeds both this length and a fraction of its own, which
@@ -57,6 +57,9 @@ const MAX_UNPURGED_LOG_LENGTH: u64 = 32 << 20;
 const MAX_ENDED_BATCH_COUNT: usize = 2;
 /// Enough to list about 15 million paths.
 const MAX_REMOVAL_LENGTH: u64 = 1 << 30;
+/// A start cannot apply the log after the snapshot file if that needs a page that has been lost meanwhile.
+/// So a change is saved once the file is this old, however short that log is.
+pub const MIN_PERIODIC_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const APPLY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// SQLite reports a failed read as damage, so neither can be told from the other.
@@ -94,6 +97,27 @@ impl Applied {
             progress,
             catalog,
         }
+    }
+
+    /// Applies `entries` without the changes of the publications that they do not commit, and makes those
+    /// conflict. The result differs from that of any other origin.
+    pub fn apply_committed_publications(mut self, entries: Vec<Entry>) -> io::Result<Self> {
+        let mut replay = PartialReplay::default();
+        for entry in &entries {
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                replay.record_commit(decode_message(&proposal.command)?);
+            }
+        }
+        for mut entry in entries {
+            if let EntryPayload::Normal(proposal) = &mut entry.payload {
+                let mut command = decode_message(&proposal.command)?;
+                replay.prepare_command(Arc::make_mut(&mut self.catalog), &mut command)?;
+                *proposal = Proposal::new(&command, proposal.voters_version);
+            }
+            self.apply_entry(entry)?;
+        }
+        PartialReplay::finish(Arc::make_mut(&mut self.catalog));
+        Ok(self)
     }
 
     fn apply_entry(&mut self, entry: Entry) -> io::Result<Option<Outcome>> {
@@ -145,6 +169,8 @@ struct SnapshotFile {
     /// The open publications with more than [`MAX_ENDED_BATCH_COUNT`] batches.
     long_publication_ids: Vec<PublicationId>,
     length: u64,
+    /// When this process wrote or loaded it, or else first looked for a change to save.
+    recorded_at: Option<Instant>,
 }
 
 /// Outlives incarnations, so that a recovery does not load the catalog again.
@@ -237,9 +263,18 @@ impl StateStore {
         self.is_log_longer(log_id, max_length)
     }
 
+    pub fn has_unsaved_changes(&self) -> bool {
+        let log_id = self.snapshot_file.lock().log_id;
+        self.get_applied().unchanged_from_index > log_id.next_index()
+    }
+
     /// Tells whether to write the snapshot file even if Raft takes no snapshot.
     pub fn is_save_due(&self) -> bool {
+        let recorded_at = *(self.snapshot_file.lock().recorded_at).get_or_insert_with(Instant::now);
         let saved = self.snapshot_file.lock().clone();
+        let is_outdated = recorded_at.elapsed() >= MIN_PERIODIC_SAVE_INTERVAL
+            && saved.long_publication_ids.is_empty()
+            && self.has_unsaved_changes();
         let applied = self.get_applied();
         let has_ended_publication = (saved.long_publication_ids.iter())
             .any(|id| applied.catalog.get_reserved_blobs(*id).is_none());
@@ -251,6 +286,7 @@ impl StateStore {
             && applied.progress.log_id > saved.log_id
             && (saved.has_earlier_format
                 || has_ended_publication
+                || is_outdated
                 || self.is_log_longer(saved.log_id, max_length))
     }
 
@@ -295,6 +331,7 @@ impl StateStore {
                 && catalog.get_format_version() < FormatVersion::SEVENTH,
             long_publication_ids: Vec::from_iter(ids.filter(is_long)),
             length,
+            recorded_at: Some(Instant::now()),
         };
         *self.directory.removal_length.lock() = (length + page_length).min(MAX_REMOVAL_LENGTH);
     }

@@ -94,11 +94,8 @@ impl CatalogState {
     /// Like [`Self::list_changed_paths`], for the commit of publication `id`.
     pub fn list_draft_paths(&self, id: PublicationId) -> Option<SubtreeSet> {
         // Without a draft, the commit only returns an outcome.
-        let Some(draft) = self
-            .publications
-            .get(&id)
-            .and_then(|own| own.draft.as_ref())
-        else {
+        let publication = (self.publications.get(&id)).map(|own| self.complete_publication(own));
+        let Some(draft) = publication.as_ref().and_then(|own| own.draft.as_ref()) else {
             return Some(SubtreeSet::default());
         };
         draft.footprint.prefix.as_ref()?;
