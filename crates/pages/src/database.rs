@@ -478,6 +478,8 @@ impl Database {
             && matches!(self.has_other_reader(), Ok(false))
         {
             let _ = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
+            // The connection's cache would hide damage to the file from the next write.
+            let _ = connection.execute_batch("PRAGMA shrink_memory");
             writer.log_version = self.read_log_version();
         }
     }

@@ -15,7 +15,13 @@ from pathlib import Path
 import blake3
 import pytest
 
-from regressions.storage.test_catalog_on_disk import DAMAGED_PATH, SETTINGS, find_wrong_responses, publish_catalog
+from regressions.storage.test_catalog_on_disk import (
+    DAMAGED_PATH,
+    PATHS,
+    SETTINGS,
+    find_wrong_responses,
+    publish_catalog,
+)
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import Cluster, create_content, signal_node
 from regressions.support.commands import run_checked
@@ -62,6 +68,8 @@ def test_origin_indexes_blobs_after_it_has_replaced_its_catalog():
         require_condition(not find_wrong_responses(cluster), "the files are served")
         signal_node(cluster, origin, signal.SIGSTOP)
         cluster.publish_files({DAMAGED_PATH: b"new"})
+        # The other origins would send the page from their memory, so these files evict it.
+        cluster.publish_files({f"filler/{path}": b"" for path in PATHS})
         wait_time = measure_wait_time(lambda: has_one_generation(cluster), 60)
         require_condition(wait_time is not None, "only the last generation is retained")
         for node in [] if IS_CONTROL else cluster.origins:
