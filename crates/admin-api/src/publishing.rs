@@ -18,7 +18,7 @@ use splitkey_catalog::state::{
     Rejection,
 };
 use splitkey_link::{
-    Endpoint, Role,
+    ClusterIdentity, Endpoint, Role,
     rpc::{self, Limits, Route, Rpc},
 };
 use splitkey_store::{BlobRef, Segment};
@@ -50,6 +50,10 @@ pub const SNAPSHOT_ROUTE: Route = Route {
     roles: &[Role::Admin],
     ..declare_route("/admin/publishing/snapshot")
 };
+/// How the description of a rollback starts, in every release.
+pub const ROLLBACK_DESCRIPTION: &str = "rollback to generation";
+/// The same for `hold --release`.
+pub const RELEASE_DESCRIPTION: &str = "release";
 /// Paths or blobs in one request, reply or log entry.
 pub const BATCH_LENGTH: usize = 4096;
 /// Bytes of paths and symlink targets in one log entry.
@@ -248,6 +252,8 @@ define_requests! {
     /// while it waits for an earlier claim. It needs catalog format 7.
     "renew-claim": RenewClaim { id: PublicationId, prefix: CatalogPath, paths: Vec<CatalogPath> } -> Option<u64>;
     "release-claim": ReleaseClaim { nonce: u128 } -> ();
+    /// Returns what has happened at `prefix` after `start`, up to `generation`. Origins of release 0.5.0 lack it.
+    "later-generations": GetLaterGenerations { generation: u64, prefix: CatalogPath, start: HistoryStart } -> LaterGenerations;
 }
 
 impl FindAbsent {
@@ -266,6 +272,43 @@ pub enum Scope {
     ChangedSince(u64),
     /// Like `ChangedSince`, where the nested archives whose versions have expired count as absent.
     RetainedChangedSince(u64),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum HistoryStart {
+    Generation(u64),
+    /// The archive's last retained generation with this description, or else its last publish.
+    LastPublish(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GenerationKind {
+    Rollback,
+    /// Of a hold.
+    Release,
+    /// The leader's removal of paths whose `--delete-after` period has ended.
+    Expiry,
+    /// Any other command, or one that is no longer known.
+    Other,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LaterGeneration {
+    pub number: u64,
+    /// `None` for the takedowns, which are listed only while lifted content awaits an upload.
+    pub archive: Option<CatalogPath>,
+    pub kind: GenerationKind,
+}
+
+/// Of the archive that contains a prefix, and of those below it. Of the enclosing ones, only releases.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct LaterGenerations {
+    pub cluster: Option<ClusterIdentity>,
+    pub generations: Vec<LaterGeneration>,
+    /// A restore or another loss of data has followed the start.
+    pub has_lost_history: bool,
+    /// Without this, `generations` can have gaps.
+    pub is_start_retained: bool,
 }
 
 /// Hashes a directory's direct children, given in name order.

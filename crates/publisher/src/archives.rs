@@ -1,13 +1,39 @@
 //! The site's archives, as a plan sees them.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use splitkey_admin_api::publishing::{
-    GetArchives, GetFormatVersion, GetGenerationArchives, GetLastPublishes, GetProvenances,
+    GetArchives, GetFormatVersion, GetGenerationArchives, GetHistory, GetLastPublishes,
+    GetProvenances,
 };
-use splitkey_catalog::state::{CatalogPath, Change, FormatVersion, GenerationArchives};
+use splitkey_catalog::state::{
+    CatalogPath, Change, FormatVersion, GenerationArchives, sanitize_description,
+};
 
-use super::{Planner, PublishError, Result};
+use super::{Planner, PublishError, Result, Scanner};
+
+/// Returns the description of a publish of the canonical path or URL `root`. Later commands recognize the source by
+/// it, so it is the same in every release.
+pub fn describe_publish(root: &Path, prefix: &CatalogPath) -> String {
+    format!("publish {root:?} at {prefix}")
+}
+
+/// Archives that other jobs publish below a command's prefix.
+#[derive(Default)]
+pub(super) struct ForeignArchives(pub BTreeSet<CatalogPath>);
+
+impl ForeignArchives {
+    /// Returns the outermost one that contains `path`.
+    pub fn find_containing(&self, path: &CatalogPath) -> Option<&CatalogPath> {
+        let candidates = std::iter::once(path.clone()).chain(path.iter_ancestors());
+        (candidates.take_while(|_| !self.0.is_empty()))
+            .filter_map(|candidate| self.0.get(&candidate))
+            .last()
+    }
+}
 
 /// By prefix, the prefix of the last publish. It has the root only if that has been published.
 pub(super) struct Archives(BTreeMap<CatalogPath, Option<CatalogPath>>);
@@ -64,6 +90,45 @@ impl Planner<'_> {
                 .collect(),
         };
         Ok(Archives(archives))
+    }
+
+    /// Returns those of the archives with one of `paths` that another job publishes. Its source is then another
+    /// directory, whereas one publish of a part of this source leaves the archive to this job.
+    pub(super) async fn find_foreign_archives<'a>(
+        self,
+        archives: &Archives,
+        scanner: &Scanner<'_>,
+        paths: impl Iterator<Item = &'a CatalogPath>,
+    ) -> Result<ForeignArchives> {
+        let is_nested = |archive: &CatalogPath| archive != scanner.prefix;
+        if !archives.iter_within(scanner.prefix).any(is_nested) {
+            return Ok(ForeignArchives::default());
+        }
+        let innermost =
+            BTreeSet::from_iter(paths.filter_map(|path| archives.find_containing(path)));
+        let candidates = (innermost.into_iter())
+            .flat_map(|archive| scanner.iter_parents(archive).chain([archive.clone()]))
+            .filter(|path| !path.contains(scanner.prefix) && archives.0.contains_key(path));
+        let (mut foreign, undecided): (BTreeSet<_>, BTreeSet<_>) =
+            candidates.partition(|archive| {
+                archives.is_published_below(archive, scanner.prefix)
+                    && !scanner.has_entries(archive)
+            });
+        if !undecided.is_empty() {
+            let (generations, _) = self.session.call(GetHistory {}).await?;
+            foreign.extend(undecided.into_iter().filter(|archive| {
+                let own_root = scanner.get_local_paths().get_disk_path(archive);
+                let [own, suffix] = [
+                    describe_publish(&own_root, archive),
+                    format!("\" at {archive}"),
+                ]
+                .map(|text| sanitize_description(&text));
+                let mut descriptions = generations.iter().map(|summary| &summary.description);
+                (descriptions.rfind(|text| text.starts_with("publish ") && text.ends_with(&suffix)))
+                    .is_some_and(|text| *text != own)
+            }));
+        }
+        Ok(ForeignArchives(foreign))
     }
 
     pub(super) async fn read_generation_archives(

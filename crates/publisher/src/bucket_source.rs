@@ -1,7 +1,7 @@
 //! Lists and reads the objects of a bucket that is being published.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
     io::Write,
     ops::Range,
@@ -172,6 +172,22 @@ impl BucketSource {
             }
         };
         limit_duration(request).await
+    }
+
+    /// Returns the paths that `list` removes and whose objects were written at `unix_time` or later. A key that may
+    /// only read objects gets an error for an absent one, so an error counts as absence.
+    pub(super) async fn list_written_since(
+        &self,
+        list: &ChangeList,
+        unix_time: u64,
+    ) -> BTreeSet<CatalogPath> {
+        let requests = Vec::from_iter(list.removed.iter().map(async |path| {
+            let relative_path = list.prefix.strip_from(path.as_bytes())?;
+            let object = self.find_object(relative_path).await.ok()??;
+            (object.last_modified.timestamp() >= unix_time as i64).then(|| path.clone())
+        }));
+        let replies = futures::stream::iter(requests).buffer_unordered(OBJECT_CONCURRENCY);
+        replies.filter_map(std::future::ready).collect().await
     }
 
     /// Visits every object, or those that `change_list` writes. Returns the length of the longest page.

@@ -1,33 +1,11 @@
-//! Parses lists of changed paths: plain ones, and the output of `rsync --itemize-changes`.
+//! Lists of changed paths, and the parser of plain ones.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
-use regex::bytes::{Captures, Regex};
+use anyhow::{Context, Result, ensure};
 use splitkey_catalog::state::{CatalogPath, Escaped};
 
-fn compile_pattern(pattern: &str) -> Regex {
-    Regex::new(&format!("(?s-u){pattern}")).expect("the pattern is valid")
-}
-
-/// What `--log-file` puts before each line.
-static LOG_PREFIX: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"^\d{4}/\d\d/\d\d \d\d:\d\d:\d\d \[\d+\] "));
-/// The kind of update, the file's type, nine attributes and the path.
-static ITEM: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"^([<>ch.])([fdLDS])([ .+?a-zA-Z]{9}) (.+)$"));
-static OCTAL_ESCAPE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\\#([0-3][0-7]{2})"));
-/// What `--verbose`, `--stats` and `--log-file` add to a run without errors.
-static RSYNC_MESSAGE: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(concat!(
-        r"^((sending|receiving|building) (incremental )?file list|done$|created directory |sent .* bytes",
-        r"|total size is |Number of |Total |(Literal|Matched) data: |File list |skipping non-regular file ",
-        r"|cannot delete non-empty directory: )"
-    ))
-});
+use super::skipped::is_temporary_name;
 
 /// The paths that a publish compares instead of its whole directory. A path that is both written and
 /// removed is published if the directory has it, so the lists of several transfers can be concatenated.
@@ -38,62 +16,75 @@ pub struct ChangeList {
     roots: Vec<CatalogPath>,
     pub(super) written: BTreeSet<CatalogPath>,
     pub(super) removed: BTreeSet<CatalogPath>,
-    /// The part of `written` that rsync has listed as new, which it does before the transfer.
-    pub(super) created: BTreeSet<CatalogPath>,
-    /// The part of `written` whose permissions rsync has changed.
-    pub(super) directories_with_new_mode: BTreeSet<CatalogPath>,
-    /// The part of `written` that existed before rsync changed its content or its permissions.
-    pub(super) updated_files: BTreeSet<CatalogPath>,
-    /// Whether a later transfer has written one of `updated_files` again.
-    has_rewritten_file: bool,
-    /// For each directory, the names that are in `written` or lead to one of its paths.
+    /// Like `written`, but the source may lack them.
+    implied: BTreeSet<CatalogPath>,
+    /// For each directory, the names that are in `written` or `implied`, or lead to one of their paths.
     names: BTreeMap<CatalogPath, BTreeSet<Box<[u8]>>>,
 }
 
-/// Calls `handle_line` for each line that is not blank. Lines end with NUL if `content` has one.
-fn visit_lines(content: &[u8], mut handle_line: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+pub(super) fn refuse_byte_order_mark(content: &[u8]) -> Result<()> {
     ensure!(
         !matches!(content, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]),
         "line 1: the file is in UTF-16; save it as UTF-8"
     );
-    let separator = [0, b'\n', b'\r']
-        .into_iter()
-        .find(|byte| content.contains(byte));
-    let separator = separator.unwrap_or(b'\n');
-    let mut lines = content.split(|byte| *byte == separator).zip(1..).peekable();
-    while let Some((mut line, number)) = lines.next() {
-        if separator != 0 {
-            line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
-            line = line.strip_suffix(b"\r").unwrap_or(line);
-            if line.trim_ascii().is_empty() || line == b"#" || line.starts_with(b"# ") {
-                continue;
-            }
-        } else if line.is_empty() || (line == b"\n" && lines.peek().is_none()) {
-            continue;
-        }
-        handle_line(line).with_context(|| format!("line {number}"))?;
-    }
     Ok(())
 }
 
-/// Removes the ` -> TARGET` of a symlink or the ` => TARGET` of a hard link.
-fn remove_link_target(text: &[u8], is_symlink: bool, is_hard_link: bool) -> Result<&[u8]> {
-    let mut offsets = text.windows(4).enumerate().filter_map(|(offset, window)| {
-        ((is_symlink && window == b" -> ") || (is_hard_link && window == b" => ")).then_some(offset)
-    });
-    let end = offsets.next().unwrap_or(text.len());
-    ensure!(
-        offsets.next().is_none(),
-        "cannot tell the link's name from its target in \"{}\"; use --files-from",
-        Escaped(text)
-    );
-    Ok(&text[..end])
+pub(super) fn is_comment(line: &[u8]) -> bool {
+    line == b"#" || line.starts_with(b"# ")
 }
 
-fn decode_escapes(path: &[u8]) -> Vec<u8> {
-    let decode_digits =
-        |digits: &Captures| [(digits[1].iter()).fold(0, |byte, digit| byte * 8 + (digit - b'0'))];
-    OCTAL_ESCAPE.replace_all(path, decode_digits).into_owned()
+/// Iterates over the lines that are not blank, with their numbers.
+pub(super) fn iter_text_lines(content: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
+    let separator = if content.contains(&b'\n') {
+        b'\n'
+    } else {
+        b'\r'
+    };
+    let lines = content.split(move |byte| *byte == separator).map(|line| {
+        let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+        line.strip_suffix(b"\r").unwrap_or(line)
+    });
+    (lines.zip(1..)).filter(|(line, _)| !line.trim_ascii().is_empty())
+}
+
+/// Splits a list whose paths end with NUL. Text in UTF-16, and text in which a power loss has left zeros, have that
+/// byte too, but their parts are not the paths that were meant.
+fn split_at_nul(content: &[u8]) -> Result<Vec<(&[u8], usize)>> {
+    let records = content.strip_suffix(b"\0\n").unwrap_or(content);
+    let records = records.strip_suffix(b"\0").unwrap_or(records);
+    let is_terminated = records.len() < content.len();
+    let mut records = Vec::from_iter(records.split(|byte| *byte == 0).zip(1..));
+    // `find -printf '%P\0'` starts with the empty path.
+    records.retain(|(record, number)| *number > 1 || !record.is_empty());
+    let has_zeros_at = |parity| {
+        (content.iter().enumerate()).all(|(index, byte)| *byte != 0 || index % 2 == parity)
+    };
+    let could_be_utf16 = content.len().is_multiple_of(2) && (has_zeros_at(0) || has_zeros_at(1));
+    for (index, (record, number)) in records.iter().enumerate() {
+        ensure!(
+            !(could_be_utf16 && record.len() == 1 && records.len() > 1),
+            "line {number}: the file seems to be in UTF-16; save it as UTF-8, or write \"./{}\"",
+            Escaped(record)
+        );
+        let is_text = !is_terminated && index + 1 == records.len() && record.contains(&b'\n');
+        ensure!(
+            !record.is_empty() && !is_text,
+            "line {number}: the file has NUL bytes that end no path; it is damaged, or not in UTF-8"
+        );
+    }
+    Ok(records)
+}
+
+/// Calls `handle_line` for each path. Paths end with NUL if `content` has one.
+fn visit_lines(content: &[u8], mut handle_line: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    refuse_byte_order_mark(content)?;
+    let lines = match content.contains(&0) {
+        true => split_at_nul(content)?,
+        false => Vec::from_iter(iter_text_lines(content).filter(|(line, _)| !is_comment(line))),
+    };
+    (lines.into_iter())
+        .try_for_each(|(line, number)| handle_line(line).with_context(|| format!("line {number}")))
 }
 
 impl ChangeList {
@@ -124,41 +115,7 @@ impl ChangeList {
         })
     }
 
-    /// Refuses any line that it does not know, since that may report a change or a failed transfer.
-    pub fn add_itemized_changes(&mut self, content: &[u8]) -> Result<()> {
-        visit_lines(content, |line| {
-            let line = &line[LOG_PREFIX.find(line).map_or(0, |prefix| prefix.end())..];
-            if let Some(path) = line.strip_prefix(b"*deleting   ") {
-                self.add_removed_path(&decode_escapes(path))
-            } else if let Some(item) = ITEM.captures(line) {
-                let path = remove_link_target(&item[4], &item[2] == b"L", &item[1] == b"h")?;
-                let path = self.parse_path(&decode_escapes(path))?;
-                let (is_new, has_new_mode) = (item[3].contains(&b'+'), item[3].contains(&b'p'));
-                self.has_rewritten_file |= &item[1] != b"." && self.updated_files.contains(&path);
-                match (&item[1], &item[2]) {
-                    (b".", b"d") if has_new_mode => {
-                        self.directories_with_new_mode.insert(path.clone())
-                    }
-                    (b".", b"f") if has_new_mode => self.updated_files.insert(path.clone()),
-                    (b"<" | b">", b"f") if !is_new => self.updated_files.insert(path.clone()),
-                    _ => false,
-                };
-                self.created.extend(is_new.then(|| path.clone()));
-                self.insert_written_path(path);
-                Ok(())
-            } else if line.is_empty() || RSYNC_MESSAGE.is_match(line) {
-                Ok(())
-            } else {
-                bail!(
-                    "\"{}\" is no itemized change; run rsync with --itemize-changes and --no-motd, \
-                     and without --progress",
-                    Escaped(line)
-                )
-            }
-        })
-    }
-
-    fn parse_path(&self, line: &[u8]) -> Result<CatalogPath> {
+    pub(super) fn parse_path(&self, line: &[u8]) -> Result<CatalogPath> {
         let path = CatalogPath::parse(line)?;
         let is_absolute = line.starts_with(b"/") || line.starts_with(b"s3://");
         let below_root = (self.roots.iter().filter(|_| is_absolute))
@@ -171,18 +128,35 @@ impl ChangeList {
         Ok(())
     }
 
-    pub(super) fn insert_written_path(&mut self, mut path: CatalogPath) {
-        if path != self.prefix {
-            self.written.insert(path.clone());
+    /// Returns whether a scan can find `path`.
+    fn insert_names(&mut self, mut path: CatalogPath) -> bool {
+        let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
+        if path == self.prefix || (relative_path.split(|byte| *byte == b'/')).any(is_temporary_name)
+        {
+            return false;
         }
         while let Some((parent, name)) = path.split_last().filter(|_| path != self.prefix)
             && (self.names.entry(parent.clone()).or_default()).insert(name.into())
         {
             path = parent;
         }
+        true
     }
 
-    fn add_removed_path(&mut self, line: &[u8]) -> Result<()> {
+    pub(super) fn insert_written_path(&mut self, path: CatalogPath) {
+        if self.insert_names(path.clone()) {
+            self.written.insert(path);
+        }
+    }
+
+    /// Adds `path` unless the list removes it.
+    pub(super) fn insert_implied_path(&mut self, path: CatalogPath) {
+        if !self.is_removed(&path) && self.insert_names(path.clone()) {
+            self.implied.insert(path);
+        }
+    }
+
+    pub(super) fn add_removed_path(&mut self, line: &[u8]) -> Result<()> {
         let path = self.parse_path(line)?;
         ensure!(
             path != self.prefix,
@@ -199,22 +173,19 @@ impl ChangeList {
     }
 
     pub(super) fn iter_relative_written_paths(&self) -> impl Iterator<Item = &[u8]> {
-        (self.written.iter()).filter_map(|path| self.prefix.strip_from(path.as_bytes()))
+        (self.written.union(&self.implied))
+            .filter_map(|path| self.prefix.strip_from(path.as_bytes()))
     }
 
-    /// Tells whether `path` is written, or leads to a written path.
-    pub(super) fn is_written(&self, path: &CatalogPath) -> bool {
-        self.written.contains(path) || self.names.contains_key(path)
-    }
-
-    /// Tells whether a path of `updated_files` may no longer have the inode that was updated.
-    pub(super) fn has_unknown_inode(&self) -> bool {
-        self.has_rewritten_file || self.updated_files.iter().any(|path| self.is_removed(path))
+    /// Tells whether the list withdraws `path` even if the source has it.
+    pub(super) fn is_withheld(&self, path: &CatalogPath) -> bool {
+        self.is_removed(path) && !self.written.contains(path) && !self.names.contains_key(path)
     }
 
     pub(super) fn is_removed(&self, path: &CatalogPath) -> bool {
-        self.removed.contains(path)
-            || (path.iter_ancestors()).any(|parent| self.removed.contains(&parent))
+        !self.removed.is_empty()
+            && (self.removed.contains(path)
+                || (path.iter_ancestors()).any(|parent| self.removed.contains(&parent)))
     }
 }
 
@@ -239,6 +210,8 @@ mod tests {
             "./a b\n.\n/d//#e\na b\n",
             "/srv/mirror/a b\n/srv/mirror\n/srv/mirror/d/#e\n",
             "a b\0d/#e\0",
+            "\0a b\0d/#e",
+            "a b\nd/#e\nd/.~tmp~/f\n.splitkey-aB3xyz\n",
             "a b\0d/#e\0\n",
         ] {
             let mut list = create_list();
@@ -249,68 +222,23 @@ mod tests {
     }
 
     #[test]
-    fn itemized_changes_name_paths_without_link_targets() {
-        let mut list = create_list();
-        let output = "receiving incremental file list\n*deleting   old/\n.d..t...... ./\n\
-            >f+++++++++ a -> b\ncL+++++++++ link -> a => b\nhf+++++++++ copy => a -> b\n\
-            2027/01/02 03:04:05 [67] >f.st...... new\\#012line\\#134#012\ncd+++++++++  d/\n\n\
-            sent 1,024 bytes  received 35 bytes  2.00 bytes/sec\ntotal size is 9  speedup is 0.01\n";
-        list.add_itemized_changes(output.as_bytes()).unwrap();
-        assert_eq!(format_paths(&list.removed), ["/p/old"]);
-        assert_eq!(
-            format_paths(&list.written),
-            [
-                "/p/ d",
-                "/p/a -> b",
-                "/p/copy",
-                "/p/link",
-                "/p/new\\nline\\\\#012"
-            ]
-        );
-    }
-
-    #[test]
-    fn inode_is_unknown_after_an_updated_file_is_replaced_or_removed() {
-        for (later_line, expected) in [
-            (">f.st...... d/b", false),
-            ("*deleting   d/b", false),
-            (".f..t...... d/a", false),
-            (">f.st...... d/a", true),
-            ("hf......... d/a => c", true),
-            ("cL+++++++++ d/a -> c", true),
-            ("*deleting   d/a", true),
-            ("*deleting   d/", true),
-        ] {
-            let mut list = create_list();
-            let output = format!(".f...p..... d/a\n{later_line}\n");
-            list.add_itemized_changes(output.as_bytes()).unwrap();
-            assert_eq!(list.has_unknown_inode(), expected, "{later_line}");
-        }
-    }
-
-    #[test]
     fn ambiguous_lines_are_refused_with_their_number() {
         type Parser = fn(&mut ChangeList, &[u8]) -> Result<()>;
-        let cases: [(Parser, &[u8], &str); 7] = [
+        let cases: [(Parser, &[u8], &str); 10] = [
             (ChangeList::add_written_paths, b"a\n../b", "line 2"),
             (ChangeList::add_written_paths, b"\xff\xfea\0", "UTF-16"),
             (ChangeList::add_removed_paths, b"./", "whole directory"),
             (ChangeList::add_removed_paths, b"a \n", "white space"),
+            (ChangeList::add_removed_paths, b"o\0l\0d\0", "UTF-16"),
+            (ChangeList::add_removed_paths, b"\0o\0l\0\n", "UTF-16"),
+            (ChangeList::add_removed_paths, b"o\0\x2d\x4e", "UTF-16"),
             (
-                ChangeList::add_itemized_changes,
-                b"pool/a.deb",
-                "no itemized",
+                ChangeList::add_removed_paths,
+                b"o\0\0\0l\0\0\0",
+                "not in UTF-8",
             ),
-            (
-                ChangeList::add_itemized_changes,
-                b"rsync error: 23",
-                "no itemized",
-            ),
-            (
-                ChangeList::add_itemized_changes,
-                b"cL+++++++++ a -> b -> c",
-                "cannot tell",
-            ),
+            (ChangeList::add_removed_paths, b"old\n\0\0\0", "damaged"),
+            (ChangeList::add_removed_paths, b"old\n\0new\n", "damaged"),
         ];
         for (parse, content, expected) in cases {
             let message = format!("{:#}", parse(&mut create_list(), content).unwrap_err());

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bytesize::ByteSize;
-use splitkey_catalog::state::{CatalogPath, Content, Entry};
+use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_store::BlobRef;
 
-use super::{skipped::SkipReason, source::SourceDirectory};
+use super::{planner::PathEntry, skipped::SkipReason, source::SourceDirectory};
 
 /// Below these amounts, a deletion is plausible whatever share of the tree it is.
 const MIN_FILE_COUNT: u64 = 10;
@@ -57,6 +57,13 @@ impl FileTotals {
         self.count > 0
     }
 
+    /// Tells whether a test of the directory that loses this can fail if it keeps only `remaining`.
+    pub fn could_be_implausible(&self, remaining: Self) -> bool {
+        (self.count + self.symlink_count >= MIN_FILE_COUNT_IF_ONE_REMAINS
+            || self.size >= MIN_SIZE_IF_NONE_REMAINS.as_u64())
+            && (remaining.count <= 2 || self.size / 9 > remaining.size)
+    }
+
     /// Each test is made with and without this, so that remaining symlinks hide no loss of files.
     fn include_symlinks(self) -> Self {
         Self {
@@ -89,57 +96,95 @@ fn sum_contents<'a>(contents: impl Iterator<Item = &'a Content>) -> FileTotals {
     totals
 }
 
-/// The publish removes or sets to expire `withdrawn` and `explained`, of which only `--max-delete`
-/// counts the latter. `added` are the files that it puts at new paths. `new_directories` are those
-/// of `directories` that the catalog lacks.
-pub(super) fn check_deletion(
-    directories: &[SourceDirectory],
-    new_directories: &HashSet<CatalogPath>,
-    withdrawn: &[&(CatalogPath, Entry)],
-    explained: &[&(CatalogPath, Entry)],
-    added: FileTotals,
-    limit: &DeletionLimit,
-) -> Result<(), ExcessiveDeletion> {
-    let total = sum_contents(
-        withdrawn
-            .iter()
-            .chain(explained)
-            .map(|(_, entry)| &entry.content),
-    )
-    .include_symlinks();
-    if total.count == 0 {
-        return Ok(());
+/// A directory that the publish keeps.
+pub(super) struct RemainingDirectory {
+    pub path: CatalogPath,
+    /// Of the files below it that are in no other listed directory.
+    pub totals: FileTotals,
+    pub is_empty: bool,
+}
+
+impl From<&SourceDirectory> for RemainingDirectory {
+    fn from(directory: &SourceDirectory) -> Self {
+        Self {
+            path: directory.catalog_path.clone(),
+            totals: directory.sum_files(),
+            is_empty: directory.is_empty(),
+        }
     }
-    let removed = sum_contents(withdrawn.iter().map(|(_, entry)| &entry.content));
-    let mut remaining = FileTotals::default();
-    (directories.iter()).for_each(|directory| remaining.add_totals(directory.sum_files()));
-    let reason = match limit.max_file_count {
-        Some(limit) => (total.count > limit).then(|| format!("more than --max-delete {limit}")),
-        None => describe_lost_mount(withdrawn, &limit.lost_mount_points)
-            .or_else(|| describe_shrinkage(removed, added, remaining))
-            .or_else(|| {
-                describe_shrinkage(
-                    removed.include_symlinks(),
-                    added.include_symlinks(),
-                    remaining.include_symlinks(),
-                )
+}
+
+/// A publish that removes or sets to expire `withdrawn` and `explained`.
+pub(super) struct DeletionCheck<'a> {
+    /// The result of its scan.
+    pub directories: &'a [SourceDirectory],
+    /// Those of `directories` that the catalog lacks.
+    pub new_directories: &'a HashSet<CatalogPath>,
+    pub withdrawn: &'a [&'a PathEntry],
+    /// Only `--max-delete` counts these.
+    pub explained: &'a [&'a PathEntry],
+    /// The files that it puts at new paths.
+    pub added: FileTotals,
+    pub limit: &'a DeletionLimit,
+}
+
+impl DeletionCheck<'_> {
+    /// `kept` lists parents first. `vanished` is the part of `withdrawn` that the source lacks.
+    pub fn check_remaining(
+        &self,
+        kept: &[RemainingDirectory],
+        vanished: &[&PathEntry],
+    ) -> Result<(), ExcessiveDeletion> {
+        let Self {
+            directories,
+            new_directories,
+            withdrawn,
+            explained,
+            added,
+            limit,
+        } = *self;
+        let entries = withdrawn.iter().chain(explained);
+        let total = sum_contents(entries.map(|(_, entry)| &entry.content)).include_symlinks();
+        if total.count == 0 {
+            return Ok(());
+        }
+        let removed = sum_contents(withdrawn.iter().map(|(_, entry)| &entry.content));
+        let mut remaining = FileTotals::default();
+        (kept.iter()).for_each(|directory| remaining.add_totals(directory.totals));
+        let reason = match limit.max_file_count {
+            Some(limit) => (total.count > limit).then(|| format!("more than --max-delete {limit}")),
+            None => describe_lost_mount(vanished, &limit.lost_mount_points)
+                .or_else(|| describe_shrinkage(removed, added, remaining))
+                .or_else(|| {
+                    describe_shrinkage(
+                        removed.include_symlinks(),
+                        added.include_symlinks(),
+                        remaining.include_symlinks(),
+                    )
+                })
+                .or_else(|| {
+                    describe_missing_directory(
+                        directories,
+                        kept,
+                        new_directories,
+                        vanished,
+                        remaining,
+                    )
+                })
+                .or_else(|| describe_emptied_directory(directories, kept, vanished, remaining)),
+        };
+        reason.map_or(Ok(()), |reason| {
+            Err(ExcessiveDeletion {
+                file_count: total.count,
+                size: ByteSize(total.size),
+                reason,
             })
-            .or_else(|| {
-                describe_missing_directory(directories, new_directories, withdrawn, remaining)
-            })
-            .or_else(|| describe_emptied_directory(directories, withdrawn, remaining)),
-    };
-    reason.map_or(Ok(()), |reason| {
-        Err(ExcessiveDeletion {
-            file_count: total.count,
-            size: ByteSize(total.size),
-            reason,
         })
-    })
+    }
 }
 
 fn describe_lost_mount(
-    withdrawn: &[&(CatalogPath, Entry)],
+    withdrawn: &[&PathEntry],
     mount_points: &BTreeSet<CatalogPath>,
 ) -> Option<String> {
     let mut parents = withdrawn.iter().flat_map(|(path, _)| path.iter_ancestors());
@@ -163,10 +208,11 @@ fn describe_shrinkage(
 }
 
 /// An unmounted file system leaves its mount point empty, but for directories and perhaps marker
-/// files. `directories` lists parents first.
+/// files.
 fn describe_emptied_directory(
     directories: &[SourceDirectory],
-    withdrawn: &[&(CatalogPath, Entry)],
+    kept: &[RemainingDirectory],
+    withdrawn: &[&PathEntry],
     prefix: FileTotals,
 ) -> Option<String> {
     let private_directories = (directories
@@ -175,9 +221,7 @@ fn describe_emptied_directory(
     .filter_map(|(path, reason)| {
         (*reason == SkipReason::PrivateAndEmpty).then_some((path, FileTotals::default()))
     });
-    let listings = directories
-        .iter()
-        .map(|directory| (&directory.catalog_path, directory.sum_files()));
+    let listings = (kept.iter()).map(|directory| (&directory.path, directory.totals));
     let listings = Vec::from_iter(listings.chain(private_directories));
     // The removed and the remaining files at any depth.
     let mut totals: HashMap<_, [FileTotals; 2]> = (listings.iter())
@@ -232,13 +276,14 @@ fn describe_emptied_directory(
 /// replaces, or that is one of a dated series and at most two thirds of the prefix, is not missing.
 fn describe_missing_directory(
     directories: &[SourceDirectory],
+    kept: &[RemainingDirectory],
     new_directories: &HashSet<CatalogPath>,
-    withdrawn: &[&(CatalogPath, Entry)],
+    withdrawn: &[&PathEntry],
     prefix: FileTotals,
 ) -> Option<String> {
     // For each directory of the source, the total size of the trees of its new subdirectories.
-    let mut new_sizes: HashMap<_, u64> = (directories.iter())
-        .map(|directory| (directory.catalog_path.clone(), 0))
+    let mut new_sizes: HashMap<_, u64> = (kept.iter())
+        .map(|directory| (directory.path.clone(), 0))
         .collect();
     let mut moved_blobs = HashSet::<&BlobRef>::new();
     for directory in directories {
@@ -268,8 +313,8 @@ fn describe_missing_directory(
     }
     let remaining_series: HashSet<_> = new_sizes.keys().filter_map(get_series_key).collect();
     // Such a parent is the mount point, which `describe_emptied_directory` names.
-    let empty_directories: HashSet<_> = (directories.iter())
-        .filter_map(|directory| directory.is_empty().then_some(&directory.catalog_path))
+    let empty_directories: HashSet<_> = (kept.iter())
+        .filter_map(|directory| directory.is_empty.then_some(&directory.path))
         .collect();
     let ((_, path), _) = missing.iter().find(|((parent, path), removed)| {
         removed.is_large_directory(prefix)

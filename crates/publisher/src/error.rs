@@ -39,9 +39,6 @@ pub enum PublishError {
     /// The command contradicts the catalog or the source directory.
     #[error("{0}")]
     InvalidRequest(String),
-    /// The source lacks files that rsync has listed as new. A wrong directory explains that too.
-    #[error("{0}")]
-    AbsentNewFiles(String),
     #[error(transparent)]
     InvalidPath(#[from] InvalidPath),
     /// One request to one origin failed.

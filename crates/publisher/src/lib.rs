@@ -12,6 +12,7 @@ macro_rules! print_diagnostic {
 }
 
 mod archives;
+mod baseline;
 mod bucket_source;
 mod cache_file;
 mod change_list;
@@ -26,13 +27,16 @@ mod exclude;
 mod hashing;
 mod hold;
 mod immutability;
-mod implied_paths;
+mod itemized_list;
 mod listed_paths;
+mod local_paths;
 mod mount_points;
 mod plan;
 mod planner;
 mod publication;
+mod remaining_paths;
 mod rollback;
+mod selection;
 mod session;
 mod skipped;
 mod source;
@@ -48,6 +52,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+pub use archives::describe_publish;
 pub use bucket_source::BucketSource;
 pub use change_list::ChangeList;
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -57,11 +62,15 @@ pub use error::{PublishError, Result};
 pub use exclude::PatternSet;
 pub use hashing::Hasher;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+pub use itemized_list::ItemizedList;
 pub use mount_points::MountPoints;
 pub use plan::{Deletion, Plan};
 pub use planner::Planner;
-pub use publication::{CommitOptions, PublishRequest, ReplacementOptions, publish_plan};
+pub use publication::{
+    CommitOptions, PublishRequest, ReplacementOptions, publish_plan, run_publication,
+};
 pub use rollback::NestedArchives;
+pub use selection::{Lists, Selection};
 pub use session::Session;
 pub use source::{Scanner, SourceTree};
 use splitkey_catalog::state::CatalogPath;

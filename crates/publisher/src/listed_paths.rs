@@ -1,11 +1,14 @@
 //! Checks a change list against the source, and finds what it removes from the site.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
 
-use splitkey_catalog::state::{CatalogPath, Change, Content};
+use splitkey_catalog::state::{CatalogPath, Content};
 
 use super::{
-    ChangeList, Plan, Planner, PublishError, Result, Scanner,
+    ChangeList, Planner, PublishError, Result, Scanner,
     planner::PathEntry,
     skipped::{SkipReason, report_paths},
     source::{Difference, SourceDirectory},
@@ -39,16 +42,8 @@ impl Planner<'_> {
         let mut absent = (list.written.iter()).filter(|path| {
             !found.contains_key(*path) && !is_skipped(path) && !list.is_removed(path)
         });
-        if let Some(path) = absent.clone().next() {
-            let create_error = match absent.all(|path| list.created.contains(path)) {
-                true => PublishError::AbsentNewFiles,
-                false => PublishError::InvalidRequest,
-            };
-            return Err(create_error(format!(
-                "the list has a file for {path}, but {:?} lacks it; nothing was changed. Listed paths \
-                 are relative to that directory, and do not lead through symlinks",
-                directories[0].disk_path
-            )));
+        if let Some(path) = absent.next() {
+            return Err(describe_absent_file(path, scanner.root));
         }
         report_unlisted_content(directories);
 
@@ -60,7 +55,8 @@ impl Planner<'_> {
         });
         let entries = self.session.get_entries(self.generation, &paths).await?;
         let unpublished = (paths.iter().zip(&entries)).filter_map(|(path, entry)| {
-            (entry.is_none() && !found.contains_key(path)).then_some(path)
+            let is_explicit = scanner.removals.removed.contains(path);
+            (entry.is_none() && is_explicit && !found.contains_key(path)).then_some(path)
         });
         report_paths(unpublished, |path| {
             format!("{path} is listed for removal, but the site lacks it")
@@ -77,18 +73,11 @@ impl Planner<'_> {
     }
 }
 
-impl ChangeList {
-    /// Returns a path that `plan` changes in a way that this list does not name.
-    pub fn find_unlisted_change<'a>(&self, plan: &'a Plan) -> Option<&'a CatalogPath> {
-        let unlisted = plan.changes.iter().filter(|change| match change {
-            Change::Put(path, _) | Change::PutFile(path, ..) => !self.is_written(path),
-            Change::Remove(path) => !self.is_removed(path),
-            _ => false,
-        });
-        let mut expiring = plan.expiring.iter().map(|(path, _)| path);
-        (unlisted.filter_map(Change::get_path).next())
-            .or_else(|| expiring.find(|path| !self.is_removed(path)))
-    }
+pub(super) fn describe_absent_file(path: &CatalogPath, root: &Path) -> PublishError {
+    PublishError::InvalidRequest(format!(
+        "the list has a file for \"{path}\", but {root:?} lacks it; nothing was changed. Listed paths are \
+         relative to that directory, include any white space, and do not lead through symlinks"
+    ))
 }
 
 /// An excluded directory protects all below it from deletion, except for secrets.

@@ -7,11 +7,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::fs::CWD;
 use splitkey_catalog::state::CatalogPath;
 
 use super::{
     cache_file::{find_cache_path, write_cache_file},
-    source::SourceDirectory,
+    source::{Scanner, SourceDirectory, is_mount_point},
 };
 
 /// The cache file has the paths on the site, each followed by a NUL byte.
@@ -40,14 +41,23 @@ impl MountPoints {
         }
     }
 
-    /// Returns the earlier mount points that are none in `directories`.
-    pub fn record_scan(&mut self, directories: &[SourceDirectory]) -> BTreeSet<CatalogPath> {
+    /// Returns the earlier mount points that are none in the source of `scanner`, which has read `directories`.
+    pub fn record_scan(
+        &mut self,
+        scanner: &Scanner,
+        directories: &[SourceDirectory],
+    ) -> BTreeSet<CatalogPath> {
         let mounted = directories
             .iter()
             .filter(|directory| directory.is_mount_point);
         self.current = mounted
             .map(|directory| directory.catalog_path.clone())
             .collect();
+        if scanner.change_list.is_some() {
+            let source = scanner.get_local_paths();
+            let is_mounted = |path: &&CatalogPath| is_mount_point(CWD, &source.get_disk_path(path));
+            (self.current).extend(self.previous.iter().filter(is_mounted).cloned());
+        }
         &self.previous - &self.current
     }
 

@@ -1,7 +1,7 @@
 //! Computes the changes that turn one generation into the requested tree.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -11,8 +11,8 @@ use splitkey_store::BlobRef;
 
 use super::{
     Comparison, Planner, PublishError, Result, Scanner,
-    archives::Archives,
-    deletion_limit::{DeletionLimit, FileTotals, check_deletion},
+    archives::{Archives, ForeignArchives},
+    deletion_limit::{DeletionCheck, DeletionLimit, FileTotals, RemainingDirectory},
     format_unix_time,
     hashing::collect_attributes,
     planner::PathEntry,
@@ -219,6 +219,9 @@ impl Planner<'_> {
             omitted.dedup();
         }
         let archives = self.list_archives().await?;
+        let mut removed = self.add_descendants(replaced_directories).await?;
+        let paths = omitted.iter().chain(&removed).map(|(path, _)| path);
+        let foreign = (self.find_foreign_archives(&archives, scanner, paths)).await?;
         let OmittedPaths {
             absent,
             confidential,
@@ -226,7 +229,8 @@ impl Planner<'_> {
             kept_paths,
             kept_expiries,
             private_paths,
-        } = classify_omitted(omitted, directories, scanner, deletion, &archives);
+            spared_archives,
+        } = classify_omitted(omitted, directories, scanner, deletion, &archives, &foreign);
         if !kept_expiries.is_empty() {
             let clock = session.read_clock().await?;
             report_paths(kept_expiries.keys(), |path| {
@@ -254,8 +258,8 @@ impl Planner<'_> {
             let message = "there is nothing to publish: every path was skipped";
             return Err(PublishError::InvalidRequest(message.into()));
         }
-        let mut removed = self.add_descendants(replaced_directories).await?;
         check_replaceable(&removed, scanner)?;
+        check_foreign_archives(&plan, &removed, &spared_archives, &foreign)?;
         for (path, entry) in absent.iter().chain(&removed) {
             (scanner.check_legacy_match(path, entry.content == Content::Directory))
                 .map_err(PublishError::Local)?;
@@ -267,14 +271,31 @@ impl Planner<'_> {
             .chain(&removed)
             .partition(|(_, entry)| entry.expiry.is_none());
         explained.extend(&exempt);
-        check_deletion(
+        let check = DeletionCheck {
             directories,
-            &new_directories,
-            &withdrawn,
-            &explained,
+            new_directories: &new_directories,
+            withdrawn: &withdrawn,
+            explained: &explained,
             added,
             limit,
-        )?;
+        };
+        if scanner.change_list.is_some() {
+            let deleted = (absent.iter().chain(&removed).chain(&exempt)).map(|(path, _)| path);
+            let affected: HashSet<_> = (withdrawn.iter())
+                .filter_map(|(path, _)| archives.find_containing(path))
+                .collect();
+            let unrelated = (archives.iter_within(prefix)).filter(|archive| {
+                !affected.is_empty()
+                    && archives.is_published_below(archive, prefix)
+                    && !affected.iter().any(|own| archive.contains(own))
+                    && !scanner.has_entries(archive)
+            });
+            let ignored = deleted.chain(unrelated).cloned().collect();
+            (self.check_listed_deletion(&check, scanner, ignored)).await?;
+        } else {
+            let kept = Vec::from_iter(directories.iter().map(RemainingDirectory::from));
+            check.check_remaining(&kept, &scanner.select_vanished(&withdrawn))?;
+        }
         removed.extend(exempt);
         plan.add_deletions(removed, absent, deletion);
         plan.add_uploads(comparison.blobs_to_upload.clone(), directories);
@@ -364,6 +385,40 @@ struct OmittedPaths {
     kept_expiries: BTreeMap<CatalogPath, PathExpiry>,
     /// See [`Plan::private_paths`].
     private_paths: Vec<CatalogPath>,
+    /// The archives of other jobs in which paths stay only for that reason.
+    spared_archives: BTreeSet<CatalogPath>,
+}
+
+/// Fails if `plan` replaces a directory with another job's archive, or writes into one that it has `spared`. That write
+/// would become the archive's last publish, and this job would delete the rest once the history had expired.
+fn check_foreign_archives(
+    plan: &Plan,
+    replaced: &[PathEntry],
+    spared: &BTreeSet<CatalogPath>,
+    foreign: &ForeignArchives,
+) -> Result<()> {
+    let mut written = plan.changes.iter().filter_map(Change::get_path);
+    let conflict = (replaced.iter())
+        .find_map(|(path, _)| Some((path, foreign.find_containing(path)?)))
+        .or_else(|| {
+            written.find_map(|path| {
+                let archive = foreign.find_containing(path)?;
+                (archive != path && spared.contains(archive)).then_some((path, archive))
+            })
+        });
+    if let Some((path, archive)) = conflict {
+        return Err(PublishError::InvalidRequest(format!(
+            "the source would replace {path}, but another job publishes the archive {archive}; nothing was \
+             changed. Leave it to that job with --exclude, or take it over with `splitkey archives remove {archive}`"
+        )));
+    }
+    report_paths(spared.iter(), |archive| {
+        format!(
+            "{archive} is another job's archive, so nothing in it is deleted; --exclude hides this warning, and \
+             `splitkey archives remove {archive}` gives its paths to this job"
+        )
+    });
+    Ok(())
 }
 
 /// Fails, as rsync does, if a directory that a file or a symlink replaces has an excluded path.
@@ -380,14 +435,30 @@ fn check_replaceable(replaced: &[PathEntry], scanner: &Scanner) -> Result<()> {
     })
 }
 
+/// Tells whether `path`, which is in another job's `archive`, is withdrawn nevertheless: `--remove-from` names it or a
+/// parent in that archive, or the source itself has made it confidential there.
+fn is_named_by_command(
+    path: &CatalogPath,
+    archive: &CatalogPath,
+    reasons: &HashMap<CatalogPath, SkipReason>,
+    scanner: &Scanner,
+) -> bool {
+    let paths = std::iter::once(path.clone()).chain(path.iter_ancestors());
+    paths.take_while(|path| archive.contains(path)).any(|path| {
+        scanner.removals.removed.contains(&path)
+            || (path != *archive && (reasons.get(&path)).is_some_and(|own| own.is_confidential()))
+    })
+}
+
 /// `omitted` lists parents first. Excluded paths are protected from deletion, as in rsync, with
-/// their descendants and parents. An excluded archive is left to its own publisher.
+/// their descendants and parents. So are the `foreign` archives, and secrets in an excluded one.
 fn classify_omitted(
     omitted: Vec<PathEntry>,
     directories: &[SourceDirectory],
     scanner: &Scanner,
     deletion: Deletion,
     archives: &Archives,
+    foreign: &ForeignArchives,
 ) -> OmittedPaths {
     let mut classified = OmittedPaths::default();
     if omitted.is_empty() {
@@ -397,7 +468,7 @@ fn classify_omitted(
         .flat_map(|directory| directory.skipped_children.iter().cloned())
         .collect();
     let (mut kept_paths, mut withdrawn_paths) = (Vec::new(), Vec::new());
-    let mut expiry_times = BTreeMap::new();
+    let (mut expiry_times, mut spared_paths) = (BTreeMap::new(), BTreeSet::new());
     let published_archives: HashSet<_> = (directories.iter())
         .filter(|directory| directory.has_files())
         .map(|directory| archives.find_containing(&directory.catalog_path))
@@ -439,6 +510,14 @@ fn classify_omitted(
                 reason => reason,
             },
         };
+        if let Some(archive) = foreign.find_containing(&path)
+            && reason.is_none_or(SkipReason::is_confidential)
+            && !is_named_by_command(&path, archive, &reasons, scanner)
+        {
+            classified.spared_archives.insert(archive.clone());
+            spared_paths.insert(path);
+            continue;
+        }
         let Some(reason) = reason else {
             classified.absent.push((path, entry));
             continue;
@@ -478,6 +557,16 @@ fn classify_omitted(
     // The time may be that of another job, whose period this one must not restart.
     expiry_times.retain(|path, _| !archives.is_nested(path, scanner.prefix));
     classified.kept_expiries = expiry_times;
+    let spared_parents: HashSet<_> = (spared_paths.iter())
+        .flat_map(CatalogPath::iter_ancestors)
+        .collect();
+    for entries in [&mut classified.confidential, &mut classified.exempt] {
+        entries.retain(|(path, _)| !spared_parents.contains(path));
+    }
+    let is_outermost = |path: &&CatalogPath| {
+        (path.split_last()).is_none_or(|(parent, _)| !spared_paths.contains(&parent))
+    };
+    kept_paths.extend(spared_paths.iter().filter(is_outermost).cloned());
     let parents: HashSet<_> = kept_paths
         .iter()
         .flat_map(CatalogPath::iter_ancestors)

@@ -107,8 +107,18 @@ pub async fn publish_plan(
     session: &Session,
     options: &CommitOptions,
     request: PublishRequest,
-    mut build_plan: impl AsyncFnMut(Planner) -> Result<Plan>,
+    build_plan: impl AsyncFnMut(Planner) -> Result<Plan>,
 ) -> Result<()> {
+    (run_publication(session, options, request, build_plan).await).map(drop)
+}
+
+/// Like [`publish_plan`], and returns the commit's number. A dry run has none.
+pub async fn run_publication(
+    session: &Session,
+    options: &CommitOptions,
+    request: PublishRequest,
+    mut build_plan: impl AsyncFnMut(Planner) -> Result<Plan>,
+) -> Result<Option<u64>> {
     let mut publication = Publication {
         session,
         options,
@@ -180,7 +190,7 @@ impl Publication<'_> {
     async fn run_attempt(
         &mut self,
         build_plan: &mut impl AsyncFnMut(Planner) -> Result<Plan>,
-    ) -> Result<()> {
+    ) -> Result<Option<u64>> {
         let session = self.session;
         let id = self.begin_attempt().await?;
         let generation = id.base_generation;
@@ -204,6 +214,7 @@ impl Publication<'_> {
                 plan.changes
                     .extend(plan.create_expiry_changes(PathExpiry::Delay(1)));
                 return print_changes(&plan.changes, self.options.json)
+                    .map(|()| None)
                     .map_err(PublishError::from_local);
             }
             if let Some(prefix) = &self.request.prefix {
@@ -218,7 +229,7 @@ impl Publication<'_> {
             };
             // A closed standard output must not change the exit code.
             let _ = confirmation.print(&plan.changes, self.options.json);
-            Ok(())
+            Ok(Some(new_generation))
         };
         attempt.await.map_err(|error| match error {
             PublishError::Rejected(Rejection::GenerationNotRetained(expired))
@@ -288,10 +299,10 @@ impl Publication<'_> {
     }
 
     /// After a failure, the uploads stay reserved for a retry while the origins have room for them.
-    async fn release_attempts(&self, result: &Result<()>) {
+    async fn release_attempts(&self, result: &Result<Option<u64>>) {
         let is_final = matches!(
             result,
-            Ok(()) | Err(PublishError::Immutable(_) | PublishError::Rejected(_))
+            Ok(_) | Err(PublishError::Immutable(_) | PublishError::Rejected(_))
         );
         for &id in &self.opened_ids {
             if is_final {

@@ -31,6 +31,8 @@ use super::{
     BucketSource, ChangeList, PatternSet, SymlinkMapper,
     bucket_source::BucketListing,
     deletion_limit::FileTotals,
+    local_paths::LocalPaths,
+    planner::PathEntry,
     skipped::{SkipReason, is_secret, is_temporary_name},
 };
 
@@ -287,6 +289,12 @@ fn open_directory(parent: impl AsFd, path: &Path) -> rustix::io::Result<OwnedFd>
     openat(parent, path, flags, Mode::empty())
 }
 
+/// Linux reports this attribute from version 5.8.
+pub(super) fn is_mount_point(parent: impl AsFd, path: &Path) -> bool {
+    statx(parent, path, AtFlags::EMPTY_PATH, StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
 /// What the scan makes of one directory entry.
 enum ScannedEntry {
     Published(SourceEntry),
@@ -307,6 +315,8 @@ pub struct Scanner<'a> {
     pub includes_private: bool,
     /// Limits the scan to these paths and their parents.
     pub change_list: Option<&'a ChangeList>,
+    /// Has what `--remove-from` names. The source counts as lacking the paths that it withholds.
+    pub removals: &'a ChangeList,
 }
 
 /// What a [`Scanner`] reads.
@@ -335,6 +345,42 @@ impl Scanner<'_> {
             return Some(SkipReason::Secret { is_excluded });
         }
         is_excluded.then_some(SkipReason::Excluded)
+    }
+
+    /// Iterates from the parent of `path` up to the prefix.
+    pub(super) fn iter_parents(&self, path: &CatalogPath) -> impl Iterator<Item = CatalogPath> {
+        (path.iter_ancestors()).take_while(|parent| self.prefix.contains(parent))
+    }
+
+    pub(super) fn get_local_paths(&self) -> LocalPaths<'_> {
+        LocalPaths {
+            root: self.root,
+            prefix: self.prefix,
+        }
+    }
+
+    /// A bucket has none.
+    pub(super) fn has_local_path(&self, path: &CatalogPath) -> bool {
+        matches!(self.tree, SourceTree::Directory(_)) && !self.get_local_paths().lacks_path(path)
+    }
+
+    /// Tells whether the source has a directory with any entry at `path`, even if the scan skips it.
+    pub(super) fn has_entries(&self, path: &CatalogPath) -> bool {
+        let relative_path = self.prefix.strip_from(path.as_bytes()).unwrap_or_default();
+        match &self.tree {
+            SourceTree::Bucket(_, listing) => listing.iter_entries(relative_path).next().is_some(),
+            SourceTree::Directory(_) => {
+                let disk_path = self.get_local_paths().get_disk_path(path);
+                !disk_path.is_symlink()
+                    && (disk_path.read_dir()).is_ok_and(|mut entries| entries.next().is_some())
+            }
+        }
+    }
+
+    /// Omits what `--remove-from` withdraws although the source has it, which no lost mount explains.
+    pub(super) fn select_vanished<'a>(&self, withdrawn: &[&'a PathEntry]) -> Vec<&'a PathEntry> {
+        let is_present = |path| self.removals.is_removed(path) && self.has_local_path(path);
+        Vec::from_iter((withdrawn.iter().copied()).filter(|(path, _)| !is_present(path)))
     }
 
     /// Fails if release 0.3.0 would have classified `path` otherwise, by a pattern that no longer matches.
@@ -372,7 +418,9 @@ impl Scanner<'_> {
             SourceTree::Bucket(bucket, listing) => {
                 let scanned = (listing.iter_entries(relative_name))
                     .filter(|(name, _)| !is_temporary_name(name))
-                    .map(|(name, version)| self.scan_object(name, version, &catalog_path))
+                    .filter_map(|(name, version)| {
+                        self.scan_object(name, version, &catalog_path).transpose()
+                    })
                     .collect::<Result<_>>()?;
                 return Ok(SourceDirectory {
                     bucket: Some(bucket.clone()),
@@ -490,11 +538,8 @@ impl Scanner<'_> {
                     .transpose()
             })
             .collect::<Result<_>>()?;
-        // Linux reports this attribute from version 5.8.
-        let is_mount_point = statx(descriptor, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
-            .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
         Ok(SourceDirectory {
-            is_mount_point,
+            is_mount_point: is_mount_point(descriptor, Path::new("")),
             ..SourceDirectory::new(catalog_path, disk_path, scanned)
         })
     }
@@ -505,17 +550,20 @@ impl Scanner<'_> {
         name: &[u8],
         version: Option<FileVersion>,
         parent: &CatalogPath,
-    ) -> Result<ScannedEntry> {
+    ) -> Result<Option<ScannedEntry>> {
         let path = parent.join(name)?;
         if let Some(reason) = self.classify_name(&path, version.is_none()) {
-            return Ok(ScannedEntry::Skipped(path, reason));
+            return Ok(Some(ScannedEntry::Skipped(path, reason)));
         }
-        Ok(ScannedEntry::Published(SourceEntry {
+        if self.removals.is_withheld(&path) {
+            return Ok(None);
+        }
+        Ok(Some(ScannedEntry::Published(SourceEntry {
             name: name.into(),
             content: version.map_or(Content::Directory, FileVersion::create_unhashed_content),
             sha256: None,
             version: version.unwrap_or_default(),
-        }))
+        })))
     }
 
     /// `name` is in the directory `descriptor`, which the site has at `parent`.
@@ -550,6 +598,9 @@ impl Scanner<'_> {
         );
         if !self.includes_private && !file_type.is_symlink() && !is_public(&status) {
             return skip_entry(SkipReason::classify_private(disk_path, is_directory));
+        }
+        if self.removals.is_withheld(&path) {
+            return Ok(None);
         }
         let version = FileVersion::from(&status);
         let content = match file_type {

@@ -14,7 +14,7 @@ use splitkey_catalog::state::{CatalogPath, Change, Content};
 use super::skipped::report_paths;
 
 /// A directory of this machine and the prefix at which the site has it.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct PublishedDirectory {
     directory: PathBuf,
     prefix: CatalogPath,

@@ -6,7 +6,7 @@ use splitkey_admin_api::publishing::Scope;
 use splitkey_catalog::state::{CatalogPath, Content};
 
 use super::{
-    Hasher, PatternSet, Planner, PublishError, Result, Scanner, Session, SourceTree,
+    ChangeList, Hasher, PatternSet, Planner, PublishError, Result, Scanner, Session, SourceTree,
     source::Difference,
 };
 
@@ -41,6 +41,7 @@ impl Session {
             symlink_mapper: None,
             includes_private: true,
             change_list: None,
+            removals: &ChangeList::default(),
         };
         let hasher = &mut Hasher::open(root, false);
         let comparison = planner.compare_source(&scanner, hasher, false).await?;

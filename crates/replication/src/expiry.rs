@@ -28,7 +28,7 @@ const DATE_RELEASE_DELAY: Duration = Duration::from_millis(1250);
 const MIN_RECORDING_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECORDING_INTERVAL: Duration = Duration::from_mins(5);
 
-const REMOVAL_DESCRIPTION: &str = "remove paths whose --delete-after period has ended";
+pub(super) const REMOVAL_DESCRIPTION: &str = "remove paths whose --delete-after period has ended";
 /// One publish can give every path an expiry time of its own. So once removals fill a fifth of
 /// `max_generations`, and at least this many, they are combined into one per interval.
 const MIN_UNPACED_REMOVAL_COUNT: u64 = 16;

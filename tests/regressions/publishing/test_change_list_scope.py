@@ -22,7 +22,7 @@ def publish_itemized_changes(cluster, upstream, *options, rsync_options=()):
     """Runs the manual's commands."""
     mirror, changes = cluster.directory / "mirror", cluster.directory / "changes"
     command = ["rsync", "-aH", "--delete", "--itemize-changes", *rsync_options, f"{upstream}/", mirror]
-    changes.write_bytes(subprocess.run(command, check=True, capture_output=True).stdout)
+    changes.write_bytes(b"# begin\n" + subprocess.check_output(command) + b"# end\n")
     print(changes.read_text())
     run_checked(cluster, "publish", mirror, *(["--delete"] if IS_CONTROL else ["--itemized-from", changes]), *options)
 
@@ -81,7 +81,9 @@ def test_write_in_place_applies_to_every_hard_link(cluster):
 def test_list_of_an_interrupted_transfer_can_be_published(cluster):
     """rsync lists a file before its transfer. If that is interrupted and upstream removes it, no later line does."""
     mirror, changes = cluster.directory / "mirror", cluster.directory / "changes"
-    cluster.publish_files({"pool/kept": b"0", "old": b"0"}, "--prefix", "/mirror")
+    pool = {f"pool/{index}": b"0" for index in range(10)}
+    pool_paths = {f"/mirror/{path}" for path in pool}
+    cluster.publish_files({**pool, "old": b"0"}, "--prefix", "/mirror")
     changes.write_text(">f+++++++++ pool/interrupted\n" * (not IS_CONTROL) + ">f+++++++++ index\n*deleting   old\n")
 
     def publish_list(files):
@@ -91,12 +93,12 @@ def test_list_of_an_interrupted_transfer_can_be_published(cluster):
         return cluster.run_command("publish", mirror, "--prefix", "/mirror", "--itemized-from", changes)
 
     # A lost mount, a lost inner mount, and two other mirrors.
-    wrong_sources = [{}, {"index": b"1"}, {"index": b"1", "pool/kept": b"other"}]
-    wrong_sources.append({"index": b"1", "pool/kept": b"0", "pool/other": b"0"})
-    for files in [] if IS_CONTROL else wrong_sources:
+    for files in [{}, {"index": b"1"}, {"index": b"1", "pool/0": b"other"}, {"index": b"1", "pool/other": b"0"}]:
         result = publish_list(files)
-        assert result.returncode == 1 and "lacks it" in result.output, result.output
-        assert list_file_paths(cluster) == {"/mirror/pool/kept", "/mirror/old"}
-    result = publish_list({"index": b"1", "pool/kept": b"0"})
+        assert result.returncode == 1 and ("is empty" in result.output or "--max-delete" in result.output), (
+            result.output
+        )
+        assert list_file_paths(cluster) == pool_paths | {"/mirror/old"}
+    result = publish_list({"index": b"1", **pool})
     assert result.returncode == 0, result.output
-    assert list_file_paths(cluster) == {"/mirror/pool/kept", "/mirror/index"}
+    assert list_file_paths(cluster) == pool_paths | {"/mirror/index"}

@@ -62,9 +62,11 @@ def test_tree_survives_rsync_change_list_export_and_rsync(cluster):
         output = b""
         for _ in range(generator.randint(1, 2)):
             change_tree(generator, upstream)
-            output += run_rsync(upstream, mirror, "--checksum", "--itemize-changes", "--verbose", "--stats")
+            items = run_rsync(upstream, mirror, "--checksum", "--itemize-changes", "--verbose", "--stats")
+            output += b"# begin\n" + items + b"# end\n"
         changes.write_bytes(output)
-        result = run_checked(cluster, "publish", mirror, "--prefix=/p", "--itemized-from", changes, "--json")
+        options = ["--prefix=/p", "--itemized-from", changes, "--max-delete=1000", "--json"]
+        result = run_checked(cluster, "publish", mirror, *options)
         generation, tree = json.loads(result.stdout)["generation"], read_tree(upstream)
         run_checked(cluster, "export", export, "--prefix=/p", "--update")
         assert read_tree(export) == tree

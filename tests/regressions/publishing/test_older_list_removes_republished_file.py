@@ -18,7 +18,7 @@ from regressions.support.http_client import get_response
 from regressions.support.processes import pause_while_reading
 
 
-@pytest.mark.bug("L606", xfail=True)
+@pytest.mark.bug("L606")
 def test_older_list_removes_republished_file(cluster, tmp_path):
     upstream, source, changes = tmp_path / "upstream", tmp_path / "source", tmp_path / "changes"
 

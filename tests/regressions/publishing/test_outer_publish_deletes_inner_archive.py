@@ -18,7 +18,7 @@ from regressions.support.http_client import get_response_status
 DELETE_AFTER_SECONDS = 2
 
 
-@pytest.mark.bug("L618", xfail=True)
+@pytest.mark.bug("L618")
 def test_outer_publish_deletes_inner_archive(cluster):
     mirror, documents = cluster.directory / "mirror", cluster.directory / "documents"
     write_files(mirror, {f"debian/package-{index}.deb": b"%d" % index for index in range(600)} | {"hello.txt": b"a"})

@@ -32,7 +32,7 @@ def measure_read_bytes(cluster, *arguments):
     return byte_count
 
 
-@pytest.mark.bug("B604", xfail=True)
+@pytest.mark.bug("B604")
 def test_repeated_update_rereads_whole_tree(cluster, tmp_path):
     upstream, source, changes = tmp_path / "upstream", tmp_path / "source", tmp_path / "changes"
     # No hash of a file on tmpfs is cached.

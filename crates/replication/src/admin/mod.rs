@@ -3,6 +3,7 @@
 mod admission;
 mod claims;
 mod commit;
+mod later_generations;
 mod publications;
 mod queries;
 mod recent_checks;
@@ -168,6 +169,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::get_entries)
         .add_handler(queries::get_attributes)
         .add_handler(queries::list_page)
+        .add_handler(later_generations::get_later_generations)
         .add_handler(transfers::find_missing)
         .add_handler(transfers::check_copies)
         .add_handler(transfers::get_lost_blobs)

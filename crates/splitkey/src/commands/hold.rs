@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use splitkey_admin_api::publishing::GetHolds;
+use splitkey_admin_api::publishing::{GetHolds, RELEASE_DESCRIPTION};
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{CommitOptions, Plan, PublishRequest, build_path_parser, publish_plan};
 
@@ -33,7 +33,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         return Ok(());
     };
-    let action = if arguments.release { "release" } else { "hold" };
+    let action = if arguments.release {
+        RELEASE_DESCRIPTION
+    } else {
+        "hold"
+    };
     let request = PublishRequest {
         description: format!("{action} {prefix}"),
         prefix: Some(prefix.clone()),

@@ -13,9 +13,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    BucketSource, ChangeList, CommitOptions, Deletion, DeletionLimit, Hasher, MountPoints,
-    PatternSet, Planner, PublishError, PublishRequest, PublishedDirectory, ReplacementOptions,
-    Scanner, SourceTree, SymlinkMapper, build_path_parser, publish_plan,
+    BucketSource, ChangeList, CommitOptions, Deletion, DeletionLimit, Hasher, ItemizedList, Lists,
+    MountPoints, PatternSet, Planner, PublishError, PublishRequest, PublishedDirectory,
+    ReplacementOptions, Scanner, Selection, SourceTree, SymlinkMapper, build_path_parser,
+    describe_publish, run_publication,
 };
 
 use crate::admin::ConnectionOptions;
@@ -84,7 +85,7 @@ struct ListOptions {
     /// Remove the paths in this file, and read no others than those of --files-from
     #[arg(long, value_name = "FILE")]
     remove_from: Option<PathBuf>,
-    /// Take both lists from this output of `rsync --itemize-changes`
+    /// Like --delete, but read only the paths in this output of `rsync --itemize-changes` if it is known to be complete
     #[arg(long, value_name = "FILE")]
     itemized_from: Option<PathBuf>,
 }
@@ -94,37 +95,44 @@ impl ListOptions {
         self.remove_from.is_some() || self.itemized_from.is_some()
     }
 
-    /// Adds the lists to `list`. Returns `None` if there is none.
-    fn read_lists(&self, mut list: ChangeList) -> Result<Option<ChangeList>> {
-        type ListParser = fn(&mut ChangeList, &[u8]) -> Result<()>;
-        let options: [(_, ListParser); 3] = [
-            (&self.files_from, ChangeList::add_written_paths),
-            (&self.remove_from, ChangeList::add_removed_paths),
-            (&self.itemized_from, ChangeList::add_itemized_changes),
-        ];
-        let files = Vec::from_iter(
-            (options.iter()).filter_map(|(path, parse)| Some((path.as_ref()?, parse))),
-        );
-        let is_standard_input = |path: &Path| path == Path::new("-");
+    /// Adds the plain lists to the empty `list`. Returns `None` if there is no list.
+    fn read_lists(
+        &self,
+        mut list: ChangeList,
+    ) -> Result<Option<(ChangeList, Option<ItemizedList>)>> {
+        let options = [&self.files_from, &self.remove_from, &self.itemized_from];
+        let paths = Vec::from_iter(options.into_iter().flatten());
         ensure!(
-            files
-                .iter()
-                .filter(|(path, _)| is_standard_input(path))
-                .count()
-                <= 1,
+            paths.iter().filter(|path| is_standard_input(path)).count() <= 1,
             "only one list can be standard input"
         );
-        for (path, parse) in &files {
-            let mut content = Vec::new();
-            match is_standard_input(path) {
-                true => io::stdin().read_to_end(&mut content),
-                false => File::open(path).and_then(|mut file| file.read_to_end(&mut content)),
-            }
-            .with_context(|| format!("cannot read {path:?}"))?;
-            parse(&mut list, &content).with_context(|| format!("invalid list {path:?}"))?;
-        }
-        Ok((!files.is_empty()).then_some(list))
+        let itemized = read_list(&self.itemized_from, |text| {
+            ItemizedList::parse(list.clone(), text)
+        })?;
+        read_list(&self.files_from, |text| list.add_written_paths(text))?;
+        read_list(&self.remove_from, |text| list.add_removed_paths(text))?;
+        Ok((!paths.is_empty()).then_some((list, itemized)))
     }
+}
+
+fn is_standard_input(path: &Path) -> bool {
+    path == Path::new("-")
+}
+
+fn read_list<T>(
+    path: &Option<PathBuf>,
+    parse: impl FnOnce(&[u8]) -> Result<T>,
+) -> Result<Option<T>> {
+    let Some(path) = path else {
+        return Ok(None);
+    };
+    let mut content = Vec::new();
+    match is_standard_input(path) {
+        true => io::stdin().read_to_end(&mut content),
+        false => File::open(path).and_then(|mut file| file.read_to_end(&mut content)),
+    }
+    .with_context(|| format!("cannot read {path:?}"))?;
+    (parse(&content).map(Some)).with_context(|| format!("invalid list {path:?}"))
 }
 
 /// Runs `splitkey publish --config ADMIN_CONFIG DIRECTORY`.
@@ -140,6 +148,12 @@ pub async fn publish_directory(admin_config: &Path, directory: &Path) -> Result<
 }
 
 impl Arguments {
+    /// Describes the options that decide what a comparison publishes.
+    fn describe_selection(&self) -> String {
+        let patterns = [&self.exclude, &self.include_secret];
+        format!("{:?}", (patterns, self.include_private, &self.symlink_to))
+    }
+
     fn get_deletion(&self, has_list: bool) -> Deletion {
         let can_delete = match has_list {
             true => self.lists.can_remove(),
@@ -174,9 +188,20 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     };
     // A wrong DIRECTORY is reported without waiting for the origins.
     let roots = [resolve_root()?, std::path::absolute(directory)?];
-    let roots = roots.iter().map(|root| root.as_os_str().as_bytes());
-    let change_list = arguments.lists.read_lists(ChangeList::new(prefix, roots))?;
-    let has_list = change_list.is_some();
+    let empty_list = ChangeList::new(prefix, roots.iter().map(|root| root.as_os_str().as_bytes()));
+    let is_dry_run = arguments.commit.dry_run;
+    let mut lists = (arguments.lists.read_lists(empty_list)?).map(|(plain, itemized)| {
+        let options = arguments.describe_selection();
+        Lists::new(
+            plain,
+            itemized,
+            &roots[0],
+            bucket.clone(),
+            &options,
+            is_dry_run,
+        )
+    });
+    let has_list = lists.is_some();
     let session = arguments.connection.connect().await?;
     let request = PublishRequest {
         prefix: Some(prefix.clone()),
@@ -187,92 +212,77 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     };
     let deletion = arguments.get_deletion(has_list);
     let mut mount_points = MountPoints::open(&std::path::absolute(directory)?, prefix);
-    // A list names each removal, so no missing mount can cause one.
-    let max_delete = arguments.max_delete.or(has_list.then_some(u64::MAX));
-    let mut hashers = HashMap::new();
+    let (mut hashers, mut is_partial) = (HashMap::new(), false);
     let build_plan = async |planner: Planner<'_>| {
         planner.check_mutable_paths(mutable, immutable).await?;
         // Since the previous attempt, a symlink in any of the arguments may have moved.
         let root = resolve_root().map_err(PublishError::Local)?;
-        let change_list = match &change_list {
-            Some(list) if bucket.is_none() => Some(planner.add_implied_paths(list, &root).await?),
-            list => list.clone(),
+        let Selection {
+            change_list,
+            removals,
+        } = match &mut lists {
+            Some(lists) => lists.select_paths(planner, &root).await?,
+            None => Selection::default(),
         };
-        let mut plan_source = async |change_list: Option<&ChangeList>| {
-            let has_list = change_list.is_some();
-            let open_source = async {
-                anyhow::Ok(match &bucket {
-                    Some(bucket) => {
-                        let listing = bucket.list_objects(change_list).await?;
-                        (SourceTree::Bucket(bucket.clone(), listing), None)
-                    }
-                    None => {
-                        let mapper =
-                            SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)?;
-                        (SourceTree::open_directory(&root)?, Some(mapper))
-                    }
-                })
-            };
-            let (tree, symlink_mapper) = open_source.await.map_err(PublishError::Local)?;
-            let scanner = Scanner {
-                root: &root,
-                tree,
-                prefix,
-                exclusions: &exclusions,
-                included_secrets: &included_secrets,
-                symlink_mapper: symlink_mapper.as_ref(),
-                includes_private: arguments.include_private,
-                change_list,
-            };
-            let hasher =
-                (hashers.entry((root.clone(), has_list))).or_insert_with(|| match has_list {
-                    true => Hasher::without_cache_file(),
-                    false => Hasher::open(&root, arguments.checksum),
-                });
-            let comparison =
-                (planner.compare_source(&scanner, hasher, !arguments.commit.dry_run)).await?;
-            let directories = &comparison.directories;
-            if deletion != Deletion::Never
-                && !has_list
-                && !directories.iter().any(|directory| directory.has_files())
-            {
-                return Err(PublishError::InvalidRequest(format!(
-                    "{directory:?} is empty (it has no files to publish), so --delete would remove \
-                 everything below {prefix}; use `splitkey remove` if that is intended"
-                )));
-            }
-            let limit = DeletionLimit {
-                max_file_count: max_delete,
-                lost_mount_points: mount_points.record_scan(directories),
-            };
-            let plan = (planner.plan_publish(&comparison, &scanner, deletion, &limit)).await?;
-            if let Some(mapper) = &symlink_mapper {
-                mapper.report_aliased_targets(prefix, &plan.changes);
-            }
-            // --max-delete confirms that a mount is gone.
-            if arguments.max_delete.is_none() {
-                mount_points.retain_overlapping(&plan.kept_paths);
-            }
-            Ok(plan)
-        };
-        let mut plan = match (plan_source(change_list.as_ref()).await, &change_list) {
-            // An interrupted rsync explains that only if the directory equals the site in all unlisted paths.
-            (Err(PublishError::AbsentNewFiles(cause)), Some(list)) => {
-                let plan = plan_source(None).await.map_err(|error| match error {
-                    PublishError::InvalidRequest(_) | PublishError::ExcessiveDeletion(_) => {
-                        PublishError::InvalidRequest(cause.clone())
-                    }
-                    error => error,
-                })?;
-                if let Some(path) = list.find_unlisted_change(&plan) {
-                    return Err(PublishError::InvalidRequest(format!(
-                        "{cause}. The directory also differs from the site at {path}, which is not listed"
-                    )));
+        is_partial = change_list.is_some();
+        let open_source = async {
+            anyhow::Ok(match &bucket {
+                Some(bucket) => {
+                    let listing = bucket.list_objects(change_list.as_ref()).await?;
+                    (SourceTree::Bucket(bucket.clone(), listing), None)
                 }
-                plan
-            }
-            (result, _) => result?,
+                None => {
+                    let mapper =
+                        SymlinkMapper::new(&root, directory, prefix, &arguments.symlink_to)?;
+                    (SourceTree::open_directory(&root)?, Some(mapper))
+                }
+            })
         };
+        let (tree, symlink_mapper) = open_source.await.map_err(PublishError::Local)?;
+        let scanner = Scanner {
+            root: &root,
+            tree,
+            prefix,
+            exclusions: &exclusions,
+            included_secrets: &included_secrets,
+            symlink_mapper: symlink_mapper.as_ref(),
+            includes_private: arguments.include_private,
+            change_list: change_list.as_ref(),
+            removals: &removals,
+        };
+        let hasher =
+            (hashers.entry((root.clone(), is_partial))).or_insert_with(|| match is_partial {
+                true => Hasher::without_cache_file(),
+                false => Hasher::open(&root, arguments.checksum),
+            });
+        let comparison = (planner.compare_source(&scanner, hasher, !is_dry_run)).await?;
+        let directories = &comparison.directories;
+        let limit = DeletionLimit {
+            max_file_count: arguments.max_delete,
+            lost_mount_points: mount_points.record_scan(&scanner, directories),
+        };
+        // A list can empty the directory, if --max-delete confirms that.
+        if deletion != Deletion::Never
+            && !is_partial
+            && !(has_list && arguments.max_delete.is_some())
+            && !directories.iter().any(|directory| directory.has_files())
+        {
+            return Err(PublishError::InvalidRequest(format!(
+                "{directory:?} is empty (it has no files to publish), so --delete would remove \
+                 everything below {prefix}; use `splitkey remove` if that is intended"
+            )));
+        }
+        let mut plan = (planner.plan_publish(&comparison, &scanner, deletion, &limit)).await?;
+        if let Some(mapper) = &symlink_mapper {
+            mapper.report_aliased_targets(prefix, &plan.changes);
+        }
+        if let Some(lists) = lists.as_ref().filter(|_| !is_partial) {
+            lists.report_unlisted_deletions(&plan);
+        }
+        // --max-delete confirms that a mount is gone.
+        if arguments.max_delete.is_none() {
+            mount_points.retain_overlapping(&plan.kept_paths);
+        }
         let affected_prefix = (planner.find_affected_prefix(prefix, mutable, immutable)).await?;
         let create_changes = |paths: &[CatalogPath], is_immutable| {
             let paths = paths.iter().filter(|path| affected_prefix.contains(path));
@@ -281,12 +291,14 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         plan.changes.splice(0..0, create_changes(mutable, false));
         plan.changes.extend(create_changes(immutable, true));
         plan.prefix = Some(affected_prefix);
-        plan.description = Some(format!("publish {root:?} at {prefix}"));
+        plan.description = Some(describe_publish(&root, prefix));
         Ok(plan)
     };
-    publish_plan(&session, &arguments.commit, request, build_plan).await?;
-    if !arguments.commit.dry_run && !has_list {
-        mount_points.save_paths(deletion != Deletion::Never);
+    if let Some(number) = run_publication(&session, &arguments.commit, request, build_plan).await? {
+        lists.iter().for_each(|lists| lists.record_commit(number));
+        // After a list, only --max-delete shows that the site has dropped a lost mount's files.
+        let has_deleted = !is_partial || arguments.max_delete.is_some();
+        mount_points.save_paths(deletion != Deletion::Never && has_deleted);
     }
     Ok(())
 }

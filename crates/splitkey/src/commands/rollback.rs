@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use splitkey_admin_api::publishing::ROLLBACK_DESCRIPTION;
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{
     CommitOptions, Deletion, NestedArchives, PatternSet, PublishRequest, ReplacementOptions,
@@ -60,7 +61,7 @@ pub async fn run(
     let location = prefix.as_ref().map(|prefix| format!(" at {prefix}"));
     let request = PublishRequest {
         description: format!(
-            "rollback to generation {generation}{}",
+            "{ROLLBACK_DESCRIPTION} {generation}{}",
             location.unwrap_or_default()
         ),
         prefix: Some(prefix.clone().unwrap_or_default()),

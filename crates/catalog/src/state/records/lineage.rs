@@ -54,6 +54,11 @@ impl CatalogState {
             .sum()
     }
 
+    /// Tells whether `number` was given before the latest loss of history, even if no commit has followed that.
+    pub fn precedes_history_loss(&self, number: u64) -> bool {
+        number < self.site.min_date * MAX_GENERATIONS_PER_SECOND
+    }
+
     /// Returns the nonce of the site's first commit in catalog format 4, which a restored site keeps.
     pub fn get_first_nonce(&self) -> Option<u128> {
         (self.records.lineage.first()).map(|branch| branch.nonce)
