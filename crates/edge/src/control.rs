@@ -128,6 +128,11 @@ impl Control {
         self.0.contacts.subscribe()
     }
 
+    /// See [`ClusterFollower::wait_for_other_cluster`].
+    pub async fn wait_for_other_cluster(&self) {
+        self.0.cluster.wait_for_other_cluster().await
+    }
+
     /// Adds `origins`, or replaces their addresses. One that they omit stays until the cluster removes it.
     pub fn update_configured_origins(&self, origins: &[Endpoint]) {
         self.0.cluster.extend_configured_origins(origins);

@@ -166,7 +166,7 @@ impl EdgeNode {
         splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
             node.cache.clone(),
             client,
-            node.control.subscribe_contacts(),
+            node.control.clone(),
         ));
         Ok(node)
     }

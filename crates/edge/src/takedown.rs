@@ -9,9 +9,9 @@ use splitkey_link::{
     rpc,
 };
 use splitkey_store::BlobRef;
-use tokio::{sync::watch, time::timeout};
+use tokio::{sync::watch, task::JoinSet, time::timeout};
 
-use crate::cache::Cache;
+use crate::{cache::Cache, control::Control};
 
 /// Each origin is asked once in this time.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -61,22 +61,37 @@ async fn poll_origin(client: rpc::Client, origin: Endpoint, takedowns: watch::Se
     }
 }
 
+/// Versions count only within one history, so each cluster's list is followed from its start.
+pub async fn remove_taken_down_blobs(cache: Cache, client: rpc::Client, control: Control) {
+    loop {
+        tokio::select! {
+            biased;
+            () = control.wait_for_other_cluster() => {}
+            () = follow_takedowns(&cache, &client, control.subscribe_contacts()) => {}
+        }
+    }
+}
+
 /// Asks each origin in turn, so that an edge also learns of what was taken down while it was off.
 /// No poll waits for another, so origins that are silent or behind delay nothing.
-pub async fn remove_taken_down_blobs(
-    cache: Cache,
-    client: rpc::Client,
+async fn follow_takedowns(
+    cache: &Cache,
+    client: &rpc::Client,
     origins: watch::Receiver<Vec<Endpoint>>,
 ) {
     let (sender, mut takedowns) = watch::channel(Takedowns::default());
+    // An earlier cluster's list must end, also if this one has none.
+    takedowns.mark_changed();
     let polling = async {
+        let mut polls = JoinSet::new();
         for poll_index in 0.. {
             let origin_count = origins.borrow().len().max(1);
             splitkey_link::wait_for_tick(POLL_INTERVAL / origin_count as u32).await;
             if let Some(origin) = origins.borrow().get(poll_index % origin_count) {
                 let poll = poll_origin(client.clone(), origin.clone(), sender.clone());
-                tokio::spawn(timeout(POLL_TIMEOUT, poll));
+                polls.spawn(timeout(POLL_TIMEOUT, poll));
             }
+            while polls.try_join_next().is_some() {}
         }
     };
     let enforcing = async {

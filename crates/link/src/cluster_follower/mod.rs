@@ -59,6 +59,16 @@ impl ClusterFollower {
         self.state.borrow().list_followed_origins()
     }
 
+    /// Returns once the node follows another cluster or epoch than at the first poll of this future.
+    pub async fn wait_for_other_cluster(&self) {
+        let get_identity = |state: &FollowerState| Some(state.record.checkpoint?.identity);
+        let mut states = self.state.subscribe();
+        let identity = get_identity(&states.borrow());
+        let _ = states
+            .wait_for(|state| get_identity(state) != identity)
+            .await;
+    }
+
     /// Calls `handle_change` now and whenever [`Self::list_origins`] may have changed. Never returns.
     pub async fn watch_origins(&self, mut handle_change: impl FnMut()) {
         let mut states = self.state.subscribe();
