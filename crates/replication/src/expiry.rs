@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use splitkey_admin_api::publishing::{Commit, get_unix_time, split_changes};
 use splitkey_catalog::{
-    CatalogState, Command,
+    Catalog, CatalogState, Command,
     state::{CatalogPath, Change, ElapsedTime, FormatVersion, Provenance, PublicationId},
 };
 
@@ -40,6 +40,8 @@ struct Expirer {
     path_search: Option<PathSearch>,
     /// The only publication that this origin has open for due paths.
     removal: Option<Removal>,
+    /// The next removal then takes a random archive, so that one whose removals fail delays no other.
+    was_removal_rejected: bool,
     /// The withheld date, and when this origin first saw it.
     withheld_date: Option<(u64, Instant)>,
 }
@@ -83,11 +85,11 @@ fn find_paced_removal_time(
     (times.len() as u64 >= max_count).then(|| latest + PACED_REMOVAL_INTERVAL)
 }
 
-/// Keeps only the paths at or below the first path's archive, so that their removal conflicts with no
+/// Keeps only the paths at or below one path's archive, so that their removal conflicts with no
 /// other archive's publish. A due directory thus keeps its children.
-fn retain_first_archive(state: &CatalogState, paths: &mut Vec<CatalogPath>) {
-    if let Some(first) = paths.first() {
-        let archive = state.find_archive(first.as_bytes());
+fn retain_one_archive(state: &CatalogState, paths: &mut Vec<CatalogPath>, index: usize) {
+    if let Some(path) = paths.get(index) {
+        let archive = state.find_archive(path.as_bytes());
         paths.retain(|path| archive.contains(path));
     }
 }
@@ -98,18 +100,24 @@ fn get_recording_interval(remaining: Duration) -> Duration {
     (remaining / 10).clamp(MIN_RECORDING_INTERVAL, MAX_RECORDING_INTERVAL)
 }
 
+async fn propose_command(catalog: &Catalog, command: Command) -> anyhow::Result<()> {
+    catalog.propose(command).await??;
+    Ok(())
+}
+
 impl Expirer {
     async fn expire_due_items(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
         if replicator.get_cluster_view().leader.as_ref() != Some(&replicator.0.name) {
             return Ok(());
         }
         let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
-        self.release_date(replicator).await?;
+        // No step depends on the success of an earlier one.
+        let mut result = self.release_date(replicator).await;
         let (now, state) = match replicator.read_elapsed_time() {
             Some(_) => {
-                self.advance_time(replicator).await?;
+                result = result.and(self.advance_time(replicator).await);
                 let state = catalog.subscribe().borrow().clone();
-                self.expire_publications(replicator, &state).await?;
+                result = result.and(self.expire_publications(replicator, &state).await);
                 (state.get_elapsed_time(), state)
             }
             // Catalog format 6 has Unix times. Without a majority's, only `max_generations` applies.
@@ -123,12 +131,12 @@ impl Expirer {
         };
         let expiries = plan_retention(&state, config, now).expiries;
         if let Some(command) = state.create_expiry_command(expiries) {
-            catalog.propose(command).await??;
+            result = result.and(propose_command(catalog, command).await);
         }
         if self.removal.is_none() {
-            self.stage_removal(replicator, &state, now).await?;
+            result = result.and(self.stage_removal(replicator, &state, now).await);
         }
-        self.finish_removal(replicator).await
+        result.and(self.finish_removal(replicator).await)
     }
 
     /// Releases a date that no commit has released, as at the end of a burst.
@@ -183,18 +191,19 @@ impl Expirer {
         state: &CatalogState,
     ) -> anyhow::Result<()> {
         let (catalog, config) = (&replicator.0.catalog, &replicator.0.config);
+        let mut result = Ok(());
         for (id, renewed_at) in state.iter_publications() {
             let has_ended = |timeout| renewed_at + timeout <= state.get_elapsed_time();
             if has_ended(config.publication_timeout) {
-                catalog.propose(Command::Abort { id }).await??;
+                result = result.and(catalog.propose(Command::Abort { id }).await?.map(drop));
             } else if has_ended(ABANDONMENT_TIMEOUT)
                 && !state.is_abandoned(id)
                 && self.removal.is_none_or(|removal| removal.id != id)
             {
-                catalog.propose(Command::Abandon { id }).await??;
+                result = result.and(catalog.propose(Command::Abandon { id }).await?.map(drop));
             }
         }
-        Ok(())
+        Ok(result?)
     }
 
     async fn finish_removal(&mut self, replicator: &Replicator) -> anyhow::Result<()> {
@@ -224,7 +233,7 @@ impl Expirer {
             .catalog
             .propose(Command::Abort { id })
             .await??;
-        self.removal = None;
+        (self.removal, self.was_removal_rejected) = (None, true);
         Ok(())
     }
 
@@ -261,7 +270,11 @@ impl Expirer {
             return Ok(());
         }
         if paced_time.is_none() {
-            retain_first_archive(state, &mut expired.paths);
+            let index = match std::mem::take(&mut self.was_removal_rejected) {
+                true => rand::random_range(0..expired.paths.len()),
+                false => 0,
+            };
+            retain_one_archive(state, &mut expired.paths, index);
         }
         // It becomes the date of the listings, which one clock that is ahead must not set.
         let time = (replicator.read_majority_time().await?).min(get_unix_time());
