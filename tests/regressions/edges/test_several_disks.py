@@ -2,16 +2,15 @@
 
 import asyncio
 import contextlib
-import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from regressions.support.case import require_condition
+from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, MIB, Cluster, create_content, get_release_binary
 from regressions.support.commands import install_binary, run_checked
-from regressions.support.disks import create_loop_disk
+from regressions.support.disks import HangingDisk, create_loop_disk
 from regressions.support.http_client import BackgroundLoad, fetch_paths
 from regressions.support.waiting import wait_until
 
@@ -46,29 +45,6 @@ class UnmountedDisk(FailingDisk):
     def end_fault(self):
         assert not list(self.disk.path.iterdir()), "the edge wrote below the empty mount point"
         self.disk.mount_disk()
-
-
-class HangingDisk:
-    """A FUSE file system whose process is paused."""
-
-    def __init__(self, mount_point):
-        backing_directory = mount_point.with_suffix(".backing")
-        mount_point.mkdir(exist_ok=True)
-        mount_point.rename(backing_directory)
-        mount_point.mkdir()
-        self.process = subprocess.Popen(["bindfs", "-f", backing_directory, mount_point])
-        require_condition(wait_until(mount_point.is_mount, TIMEOUT), "bindfs did not mount")
-
-    def start_fault(self):
-        self.process.send_signal(signal.SIGSTOP)
-
-    def end_fault(self):
-        self.process.send_signal(signal.SIGCONT)
-
-    def close(self):
-        self.end_fault()
-        self.process.terminate()
-        self.process.wait()
 
 
 def create_files(name, count, size=300_000):
@@ -212,3 +188,23 @@ def test_edge_carries_on_without_a_disk_and_takes_it_back(disk_type, moment):
         assert wait_until(lambda: not list_stored_paths(faulty, withdrawn), TIMEOUT)
         assert list_stored_paths(faulty, files) == faulty_paths - withdrawn.keys()
         assert all(store_files(cluster, create_files("last", 40, 20_000), [faulty, healthy]))
+
+
+@pytest.mark.bug("X745", xfail=True)
+def test_takedown_misses_a_disk_that_is_no_longer_listed():
+    """PUB-15: an edge does not remember the directories that `cache.extra_disks` had, so their content stays."""
+    with Cluster(edge_settings=EDGE_SETTINGS) as cluster:
+        edge, files = cluster.edges[0], create_files("old", 30)
+        config, first, second = Path(edge["config"]), Path(edge["data_directory"], "cache"), cluster.directory / "disk"
+        earlier_text = config.read_text()
+        second.mkdir()
+        add_disk(edge, second)
+        restart_edge(cluster)
+        wait_for_disks(cluster, first, second)
+        withdrawn = {min(paths): files[min(paths)] for paths in store_files(cluster, files, [first, second])}
+        if not IS_CONTROL:
+            config.write_text(earlier_text)
+        restart_edge(cluster)
+        run_checked(cluster, "takedown", *withdrawn)
+        require_condition(wait_until(lambda: not list_stored_paths(first, withdrawn), TIMEOUT), "no takedown arrived")
+        assert wait_until(lambda: not list_stored_paths(second, withdrawn), 10)

@@ -5,6 +5,7 @@ import fcntl
 import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -12,7 +13,7 @@ import blake3
 
 from regressions.support.case import require_condition
 from regressions.support.cluster import KIB, MIB
-from regressions.support.waiting import measure_wait_time
+from regressions.support.waiting import measure_wait_time, wait_until
 
 
 def is_on_disk(edge, content):
@@ -126,3 +127,26 @@ def use_loop_disks(cluster, origins, size, file_system="ext4", mkfs_options=()):
         for origin, disk in zip(origins, disks):
             cluster.kill_node(origin)
             subprocess.run(["umount", "-l", disk.path], capture_output=True, check=False)
+
+
+class HangingDisk:
+    """A FUSE file system whose process is paused."""
+
+    def __init__(self, mount_point):
+        backing_directory = mount_point.with_suffix(".backing")
+        mount_point.mkdir(exist_ok=True)
+        mount_point.rename(backing_directory)
+        mount_point.mkdir()
+        self.process = subprocess.Popen(["bindfs", "-f", backing_directory, mount_point])
+        require_condition(wait_until(mount_point.is_mount, 60), "bindfs did not mount")
+
+    def start_fault(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def end_fault(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def close(self):
+        self.end_fault()
+        self.process.terminate()
+        self.process.wait()

@@ -112,10 +112,15 @@ impl StoreConfig {
         data_directory: &Path,
         min_free_space: ByteSize,
     ) -> Vec<CacheDiskConfig> {
-        let default_disk = self.cache_disks.is_empty().then(|| CacheDisk {
-            directory: data_directory.join("cache"),
-            size: self.cache_size,
-        });
+        let directory = data_directory.join("cache");
+        let mut listed = (self.cache_disks.iter()).flat_map(|disk| disk.directory.canonicalize());
+        let size = match directory.canonicalize() {
+            _ if self.cache_disks.is_empty() => Some(self.cache_size),
+            // A former cache is emptied, because it may hold content that is taken down later.
+            Ok(path) if !listed.any(|listed| listed == path) => Some(ByteSize(0)),
+            _ => None,
+        };
+        let default_disk = size.map(|size| CacheDisk { directory, size });
         let disks = self.cache_disks.iter().cloned().chain(default_disk);
         Vec::from_iter(disks.map(|disk| CacheDiskConfig {
             directory: disk.directory,

@@ -8,18 +8,20 @@ use crate::{BlobRef, layout::ignore_not_found};
 impl BlobStore {
     /// Deletes `blob` and returns true, or returns false if it is pinned. The caller decides again
     /// later, because the blob may be published anew before its last pin is dropped.
-    /// [`Self::erase_removed_blobs`] must follow a series of removals.
+    /// After an error, the copies on the other disks are gone. [`Self::erase_removed_blobs`] must follow a series of removals.
     pub fn remove(&self, blob: BlobRef) -> io::Result<bool> {
         let guard = self.0.ownership.begin_change()?;
         if self.is_pinned(blob) || self.0.ownership.has_earlier_reader(&guard)? {
             return Ok(false);
         }
-        (self.get_segment_cache()).map_or(Ok(()), |cache| cache.remove_blob(blob))?;
-        ignore_not_found(fs::remove_file(self.get_path(blob)))?;
+        let result = ignore_not_found(fs::remove_file(self.get_path(blob)));
         self.0.open_files.remove(&blob);
         self.0.packs.remove_blob(blob);
-        self.0.corrupt.remove(blob, &guard);
-        Ok(true)
+        if result.is_ok() {
+            self.0.corrupt.remove(blob, &guard);
+        }
+        let cache = self.get_segment_cache();
+        (result.and(cache.map_or(Ok(()), |cache| cache.remove_blob(blob)))).map(|()| true)
     }
 
     /// Returns the packs whose table could not be read. Their blobs count as missing, and

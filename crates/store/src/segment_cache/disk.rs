@@ -13,15 +13,15 @@ use std::{
 use parking_lot::Mutex;
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter, sync::Cache};
 use rustix::{
-    fs::{AtFlags, Mode, OFlags, fstatvfs, mkdirat, openat, unlinkat},
+    fs::{AtFlags, Mode, OFlags, fstatvfs, mkdirat, openat, statat, unlinkat},
     io::Errno,
 };
 
-use super::{CacheClass, CacheDiskConfig};
+use super::{CacheClass, CacheDiskConfig, remover::Remover};
 use crate::{
     Segment, VerifiedSegment, check_format_version, create_private_directory,
     io_mode::IoMode,
-    layout::{format_file_name, ignore_not_found, parse_file_name},
+    layout::{format_file_name, parse_file_name},
 };
 
 const FORMAT_NAME: &str = "splitkey-segment-cache";
@@ -66,6 +66,7 @@ type Index = Cache<Segment, (), DiskSizeWeighter, DefaultHashBuilder, Evictions>
 
 pub(super) struct CacheDisk {
     pub config: CacheDiskConfig,
+    pub remover: Remover,
     directory: File,
     owned: Index,
     copies: Index,
@@ -120,7 +121,7 @@ impl CacheDisk {
         let create_index = || {
             let options = OptionsBuilder::new()
                 .estimated_items_capacity(1024)
-                .weight_capacity(config.size)
+                .weight_capacity(config.size.max(MIN_FILE_SIZE))
                 .hot_allocation(REUSED_FRACTION)
                 .shards(1)
                 .build()
@@ -130,6 +131,7 @@ impl CacheDisk {
         };
         let disk = Arc::new(Self {
             config: config.clone(),
+            remover: Remover::start()?,
             directory: File::open(&config.directory)?,
             owned: create_index(),
             copies: create_index(),
@@ -267,13 +269,24 @@ impl CacheDisk {
         self.owned.remove(&segment);
         self.copies.remove(&segment);
         self.open_files.remove(&segment);
-        CLASS_SUFFIXES.iter().try_for_each(|(class, _)| {
-            let result = unlinkat(
-                &self.directory,
-                format_path(segment, *class),
-                AtFlags::empty(),
-            );
-            ignore_not_found(result.map_err(io::Error::from))
-        })
+        let results = CLASS_SUFFIXES.map(|(class, _)| {
+            let path = format_path(segment, class);
+            unlinkat(&self.directory, &path, AtFlags::empty()).or_else(|error| {
+                // A read-only file system gives its error for an absent file too.
+                match error == Errno::NOENT
+                    || statat(&self.directory, &path, AtFlags::empty()).err() == Some(Errno::NOENT)
+                {
+                    true => Ok(()),
+                    false => Err(io::Error::from(error)),
+                }
+            })
+        });
+        results
+            .into_iter()
+            .collect::<io::Result<()>>()
+            .map_err(|error| {
+                let message = format!("{}: {error}", self.config.directory.display());
+                io::Error::new(error.kind(), message)
+            })
     }
 }

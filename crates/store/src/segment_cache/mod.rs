@@ -2,6 +2,7 @@
 //! each read verifies its bytes against the blob's hash, and a file that fails counts as a miss.
 
 mod disk;
+mod remover;
 
 use std::{
     io,
@@ -42,6 +43,7 @@ pub enum CacheClass {
 #[derive(Clone, Debug)]
 pub struct CacheDiskConfig {
     pub directory: PathBuf,
+    /// With 0, the disk is emptied and gets no writes.
     pub size: u64,
     /// The cache shrinks to leave this many bytes free, up to a tenth of the file system.
     pub min_free_space: u64,
@@ -70,7 +72,8 @@ impl SegmentCache {
         let mut errors = Vec::new();
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let max_open_count = (descriptor_limit / DESCRIPTOR_LIMIT_DIVISOR).min(MAX_OPEN_FILE_COUNT);
-        let max_open_count = max_open_count as usize / configs.len().max(1);
+        let disk_count = configs.iter().filter(|config| config.size > 0).count();
+        let max_open_count = max_open_count as usize / disk_count.max(1);
         let open_disk = |config| {
             (CacheDisk::open(config, max_open_count).map_err(|error| errors.push(error))).ok()
         };
@@ -148,16 +151,20 @@ impl SegmentCache {
             let fraction = (seed.compute_score(segment_id) as f64 + 1.0) / u64::MAX as f64;
             -fraction.ln() / disk.config.size as f64
         };
-        let mut disks = Vec::from_iter(self.disks.iter().map(|disk| (get_distance(disk), disk)));
+        let disks = self.disks.iter().filter(|disk| disk.config.size > 0);
+        let mut disks = Vec::from_iter(disks.map(|disk| (get_distance(disk), disk)));
         disks.sort_by(|left, right| left.0.total_cmp(&right.0));
         let _ = (disks.iter()).any(|(_, disk)| disk.write_segment(content, class).is_ok());
     }
 
-    /// Deletes every segment of `blob`, also those that are not indexed yet.
+    /// Deletes every segment of `blob`, also those that are not indexed yet. A disk that fails or hangs delays no other.
     pub(crate) fn remove_blob(&self, blob: BlobRef) -> io::Result<()> {
         // A takedown may name a blob of any size, which no bucket could have held.
-        let segments = Segment::list(blob).take_while(|_| blob.size <= MAX_CACHED_BLOB_SIZE);
-        (segments.map(|segment| self.remove_segment(segment))).fold(Ok(()), Result::and)
+        if blob.size > MAX_CACHED_BLOB_SIZE {
+            return Ok(());
+        }
+        let results = (self.disks.iter()).map(|disk| disk.remover.remove_blob(disk, blob));
+        results.fold(Ok(()), Result::and)
     }
 
     pub(crate) fn remove_segment(&self, segment: Segment) -> io::Result<()> {
