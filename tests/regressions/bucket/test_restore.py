@@ -42,9 +42,12 @@ def test_full_backup_is_restored_without_the_bucket(tmp_path):
         run_checked(cluster, "backup", tmp_path / "backup")
         assert cluster.run_command("backup", "--catalog-only", tmp_path / "backup").returncode != 0
         cluster.proxy.faults["*"] = "reset"
-        assert "no takedown or collection will delete them" in restore_site(cluster, tmp_path / "backup").output
+        assert "resume-collection" in restore_site(cluster, tmp_path / "backup").output
         cluster.check_files(FILES)
         assert cluster.get_store_report()["phase"] == "local"
+        cluster.proxy.faults.clear()
+        run_checked(cluster, "takedown", "/package")
+        assert wait_until(lambda: not server.find_keys(FILES["package"]), 60)
 
 
 def test_rehearsal_reads_the_bucket_and_deletes_nothing(tmp_path):

@@ -166,14 +166,16 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
         check_bucket(&config, &state, time).await?;
         state.suspend_collection();
     } else {
-        if state.get_bucket().get_summary().object_count > 0 && !arguments.rehearsal {
+        match arguments.rehearsal {
+            true => state.forget_bucket(),
+            false => state.leave_bucket(),
+        }
+        if state.is_collection_suspended() {
             splitkey_publisher::print_diagnostic!(
-                "warning: the content is restored to the origins' disks. The site forgets its objects \
-                 in the bucket, and no takedown or collection will delete them; empty the prefix of \
-                 `store.url` yourself, before any `splitkey store move bucket`"
+                "The content is restored to the origins' disks. Takedowns still reach the site's objects in the \
+                 bucket; `splitkey store resume-collection` has the origins delete the rest."
             );
         }
-        state.forget_bucket();
         blobs.extend(list_retained_blobs(&state));
     }
     let lifted = state.list_lifted_blobs();

@@ -407,7 +407,19 @@ impl CatalogState {
         }
     }
 
-    /// For a state with which another log starts, and whose content is on local disks.
+    /// For a state with which another log starts, and whose content is on local disks. Its objects are retired,
+    /// so that takedowns reach them.
+    pub fn leave_bucket(&mut self) {
+        let summary = &mut self.records.bucket.summary;
+        if summary.object_count == 0 {
+            return self.forget_bucket();
+        }
+        (summary.phase, summary.phase_version) = (StorePhase::Local, summary.phase_version + 1);
+        self.records.bucket.retire_all_objects();
+        self.suspend_collection();
+    }
+
+    /// Like [`Self::leave_bucket`], for a cluster that must never delete the objects.
     pub fn forget_bucket(&mut self) {
         self.records.bucket = BucketState::default();
     }
