@@ -101,6 +101,7 @@ seen once) and T (faults of the tests).
 - [Reading content that is not on the origin's disk](remote-reads.md)
 - [Blobs in a bucket](bucket.md)
 - [The origins' cache of the bucket](bucket-cache.md)
+- [Maintenance loops, and what one failed item does](maintenance-loops.md)
 - [Packs for small blobs at the origin](origin-packs.md)
 - [Backup and restore](backup.md)
 

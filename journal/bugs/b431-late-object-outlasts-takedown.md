@@ -5,4 +5,4 @@
 - **Cause:** `store move` or an upload reads a blob, a takedown commits and is purged, and only then is the object recorded. No release names that blob, and the
   search for taken-down members ran only until the purge.
 - **Fix:** each round repeats that search for the epochs that were open in the previous round, since only those can have new objects.
-- **Test:** the unit test in `bucket/collection.rs` covers the selection. No test runs the race on real processes.
+- **Test:** the unit test in `bucket/collection/takedowns.rs` covers the selection. No test runs the race on real processes.
