@@ -267,11 +267,12 @@ impl Inventory {
             let state = read_state()?;
             let retained = self.get_local_blobs(&state)?;
             let deleted_count = self.delete_garbage(&state, &retained, &released, &mut cursor)?;
+            let mut result = Ok(());
             if !cursor.is_pass_urgent() {
-                self.find_vanished(&state, cursor.list_retained_slice(&retained))?;
-                self.remove_unless_needed(&unreadable_packs, &state)?;
+                result = (self.find_vanished(&state, cursor.list_retained_slice(&retained)))
+                    .and(self.remove_unless_needed(&unreadable_packs, &state));
             }
-            self.store.erase_removed_blobs()?;
+            result.and(self.store.erase_removed_blobs())?;
             Ok(deleted_count)
         };
         let result = self.run_with_protection(|| catch_read_error(audit)?);
@@ -344,8 +345,8 @@ impl Inventory {
                         false
                     })
             });
-            self.remove_unless_needed(&unreadable_packs, &state)?;
-            self.store.erase_removed_blobs()?;
+            (self.remove_unless_needed(&unreadable_packs, &state))
+                .and(self.store.erase_removed_blobs())?;
             Ok((blobs, result))
         })
     }
@@ -370,7 +371,8 @@ impl Inventory {
         // A series of removals would otherwise starve `find_missing`.
         MutexGuard::unlock_fair(guard);
         // `list_missing` may see no state between the takedown and its lift, or the lift before this.
-        if matches!(result, Ok(true)) && state.get_takedowns().contains(&blob) {
+        // After an error of one disk, the others have lost their copies.
+        if !matches!(result, Ok(false)) && state.get_takedowns().contains(&blob) {
             self.store.report_damage(blob);
         }
         result

@@ -46,6 +46,7 @@ class LockedKeyHandler(FaultyRequestHandler):
                 results += b"<Error><Key>%s</Key><Code>AccessDenied</Code><Message>locked</Message></Error>" % key
             else:
                 self.server.store.delete_object(key.decode())
+                results += b"<Deleted><Key>%s</Key></Deleted>" % key
         self.send_reply(200, [], b"<DeleteResult>%s</DeleteResult>" % results)
 
 
@@ -67,7 +68,8 @@ def test_locked_key_delays_only_its_object():
         assert wait_until(lambda: has_object_count(1 if IS_CONTROL else 2), TIMEOUT, 0.5), cluster.get_store_report()
         assert IS_CONTROL or wait_until(lambda: "locked" in str(list_overdue_takedowns(cluster)), 2 * TIMEOUT, 0.5)
         proxy.locked_key = None
-        assert wait_until(lambda: has_object_count(1) and not list_overdue_takedowns(cluster), TIMEOUT, 0.5)
+        is_purged = wait_until(lambda: has_object_count(1) and not list_overdue_takedowns(cluster), TIMEOUT, 0.5)
+        assert is_purged, cluster.run_command("store status").output
 
 
 @pytest.mark.bug("X602")

@@ -100,7 +100,7 @@ def test_site_that_is_restored_to_disks_can_give_up_its_bucket(tmp_path, command
         run_checked(cluster, "backup", tmp_path / "backup")
         cluster.edit_config(cluster.origins[0], "mirror/site", "mirror/second")
         restore_site(cluster, tmp_path / "backup")
-        run_checked(cluster, command)
+        assert ("has forgotten" in run_checked(cluster, command).output) == (command == "store resume-collection")
         assert command == "store move bucket" or cluster.get_store_report()["object_count"] == 0
         run_checked(cluster, "store move bucket")
         assert sum(server.list_objects("second/").values()) >= 2 * MIB

@@ -133,6 +133,26 @@ impl Replicator {
         Ok(summary.phase_version)
     }
 
+    /// Fails unless no other origin can read `marker` either. `error` is this origin's.
+    pub(super) async fn confirm_marker_loss(
+        &self,
+        marker: u64,
+        error: &anyhow::Error,
+    ) -> anyhow::Result<()> {
+        for peer in self.list_peers() {
+            let request = self.0.control_client.invoke(CheckMarker, &peer, &marker);
+            match timeout(CHECK_TIMEOUT, request).await {
+                Ok(Ok(Some(_))) => {}
+                Ok(Ok(None)) => bail!(AccessError {
+                    origin: self.0.name.clone(),
+                    cause: format!("{error:#}")
+                }),
+                _ => bail!("{} does not answer", peer.name),
+            }
+        }
+        Ok(())
+    }
+
     /// Writes the marker to a bucket that has nothing of the site, unless another origin's bucket has it.
     async fn accept_emptied_bucket(&self, state: &CatalogState) -> anyhow::Result<()> {
         // A site on local disks stays bound to its bucket until it has deleted its objects there.
@@ -143,17 +163,7 @@ impl Replicator {
             && let Err(error) = self.check_marker(state).await
             && error.is::<MissingMarker>()
         {
-            for peer in self.list_peers() {
-                let request = self.0.control_client.invoke(CheckMarker, &peer, &marker);
-                match timeout(CHECK_TIMEOUT, request).await {
-                    Ok(Ok(Some(_))) => {}
-                    Ok(Ok(None)) => bail!(AccessError {
-                        origin: self.0.name.clone(),
-                        cause: format!("{error:#}")
-                    }),
-                    _ => bail!("{} does not answer", peer.name),
-                }
-            }
+            self.confirm_marker_loss(marker, &error).await?;
             self.mark_all_objects_unchecked(state).await?;
             self.write_marker(state).await?;
         }

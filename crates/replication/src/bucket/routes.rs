@@ -12,6 +12,13 @@ use crate::{
     peer_api::{CheckMarker, GetBucketUse, HasCachedSegments, ReadNonce},
 };
 
+fn convert_to_rejection(error: anyhow::Error) -> rpc::Rejection {
+    match error.is::<AccessError>() {
+        true => (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")),
+        false => RequestError::from_transient(error).into(),
+    }
+}
+
 impl Replicator {
     async fn resume_collection(&self) -> Result<(), rpc::Rejection> {
         let state = self
@@ -25,16 +32,19 @@ impl Replicator {
             tracing::warn!("cannot update the site's marker: {error:#}");
         }
         match state.get_cluster_identity() {
-            _ if !state.is_collection_suspended() => Ok(()),
+            _ if !state.is_collection_suspended() => {}
             Some(identity) if !identity.is_rehearsal => {
                 let command = BucketCommand::ResumeCollection(identity.into());
-                Ok(self.propose_bucket_command(command).await?)
+                self.propose_bucket_command(command).await?;
             }
-            _ => Err((
-                StatusCode::UNPROCESSABLE_ENTITY,
-                "a rehearsal never deletes from the site's bucket".into(),
-            )),
+            _ => {
+                let message = "a rehearsal never deletes from the site's bucket";
+                return Err((StatusCode::UNPROCESSABLE_ENTITY, message.into()));
+            }
         }
+        self.forget_absent_bucket()
+            .await
+            .map_err(convert_to_rejection)
     }
 
     pub(crate) fn create_bucket_routes(&self) -> Routes {
@@ -51,13 +61,7 @@ impl Replicator {
                 Ok(delegate.accept_bucket_work(includes_moves))
             })
             .add_rpc(StartMove, async move |_, target| {
-                mover
-                    .start_move(target)
-                    .await
-                    .map_err(|error| match error.is::<AccessError>() {
-                        true => (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")),
-                        false => RequestError::from_transient(error).into(),
-                    })
+                mover.start_move(target).await.map_err(convert_to_rejection)
             })
             .add_rpc(ResumeCollection, async move |_, ()| {
                 resumer.resume_collection().await

@@ -70,8 +70,28 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::ResumeCollection { admin } => {
             let admin = Admin::load(&admin.config).await?;
+            let collect_status = || StoreStatus::collect(&admin.rpc, &admin.origins);
+            let earlier = collect_status().await;
             admin.submit_change::<ResumeCollection>(&()).await?;
-            print_outcome!("The origins delete the objects that the catalog no longer needs.");
+            match (
+                earlier.get_site_report(),
+                collect_status().await.get_site_report(),
+            ) {
+                (Some(earlier), Some(later))
+                    if earlier.object_count > 0
+                        && later.object_count == 0
+                        && later.phase_version > earlier.phase_version =>
+                {
+                    print_outcome!(
+                        "No origin finds the site in a bucket, so the site has forgotten its {} objects. \
+                         If they still exist, delete them yourself.",
+                        earlier.object_count
+                    )
+                }
+                _ => print_outcome!(
+                    "The origins delete the objects that the catalog no longer needs."
+                ),
+            }
             Ok(())
         }
     }

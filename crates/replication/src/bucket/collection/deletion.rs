@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Context;
 use splitkey_admin_api::publishing::BATCH_LENGTH;
 use splitkey_bucket::{MAX_DELETION_LENGTH, layout::list_part_sizes};
 use splitkey_catalog::{
     CatalogState,
-    state::{BucketCommand, ObjectId, ObjectName, StoredObject},
+    state::{BucketCommand, BucketSummary, ObjectId, ObjectName, StorePhase, StoredObject},
 };
 
 use super::retirement_clock::DeletionDelay;
-use crate::Replicator;
+use crate::{Replicator, bucket::marker::MissingMarker};
 
 /// An object's name, and the number of its parts.
 pub(super) type ObjectKeys = (ObjectName, u64);
@@ -70,6 +71,49 @@ impl Replicator {
             }
         }
         failures
+    }
+
+    /// Ends the records of a site on local disks whose bucket is lost, emptied or no longer configured. Otherwise
+    /// it would stay bound to that bucket.
+    pub(in crate::bucket) async fn forget_absent_bucket(&self) -> anyhow::Result<()> {
+        let state = self.read_current_state().await?;
+        let summary = *state.get_bucket().get_summary();
+        let (StorePhase::Local, Some(marker)) = (summary.phase, summary.get_binding_marker())
+        else {
+            return Ok(());
+        };
+        match self.read_marker(marker).await {
+            Err(error) if error.is::<MissingMarker>() || self.0.bucket.bucket.is_none() => {
+                self.confirm_marker_loss(marker, &error).await?;
+                let object_count = summary.object_count;
+                tracing::warn!(object_count, "forgetting the bucket's objects: {error:#}");
+            }
+            _ => return Ok(()),
+        }
+        let (epoch, time) = (summary.epoch + 1, summary.epoch_time);
+        (self.propose_bucket_command(BucketCommand::AdvanceEpoch { epoch, time })).await?;
+        let command = BucketCommand::CloseEpochs {
+            first_open_epoch: epoch,
+            first_unswept_epoch: epoch,
+        };
+        self.propose_bucket_command(command).await?;
+        let search = self.run_blocking(move |_| {
+            let retired = state.get_bucket().iter_retired_objects();
+            Vec::from_iter(retired.map(|(object, _)| object.name.id))
+        });
+        self.forget_objects(&search.await).await?;
+        self.record_empty_bucket(summary).await
+    }
+
+    /// `summary` must be on local disks. Ends collection, unless the site has moved since `summary` or still has an object.
+    pub(super) async fn record_empty_bucket(&self, summary: BucketSummary) -> anyhow::Result<()> {
+        let command = BucketCommand::SetPhase {
+            phase: StorePhase::Local,
+            phase_version: summary.phase_version,
+            marker: summary.marker.context("the site has no bucket")?,
+            time: 0,
+        };
+        Ok(self.propose_bucket_command(command).await?)
     }
 
     async fn forget_objects(&self, ids: &[ObjectId]) -> anyhow::Result<()> {

@@ -1,11 +1,11 @@
 //! Deletes what failed uploads have left in the closed epochs.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Instant};
 
 use anyhow::{Context, anyhow};
 use splitkey_catalog::{
     CatalogState,
-    state::{BucketCommand, BucketSummary, ObjectId, ObjectName, StorePhase},
+    state::{BucketCommand, BucketSummary, ObjectId, ObjectName},
 };
 use tokio::time::sleep;
 
@@ -55,6 +55,7 @@ impl Sweeper {
         let summary = *state.get_bucket().get_summary();
         let epochs = summary.first_unswept_epoch..end_epoch.min(summary.first_open_epoch);
         let (mut first_unswept_epoch, mut result) = (epochs.start, Ok(()));
+        self.swept_epochs.retain(|epoch| epochs.contains(epoch));
         for epoch in epochs {
             if !self.swept_epochs.contains(&epoch) {
                 match replicator.delete_orphans(&state, epoch).await {
@@ -85,17 +86,11 @@ impl Sweeper {
     ) -> anyhow::Result<()> {
         (self.phase_start).take_if(|start| start.phase_version != summary.phase_version);
         let start = self.phase_start.get_or_insert(summary);
-        if let (Some(marker), None) = (summary.marker, summary.get_binding_marker())
+        if summary.get_binding_marker().is_none()
             && summary.first_unswept_epoch > start.epoch
             && summary.may_have_objects()
         {
-            let command = BucketCommand::SetPhase {
-                phase: StorePhase::Local,
-                phase_version: summary.phase_version,
-                marker,
-                time: 0,
-            };
-            replicator.propose_bucket_command(command).await?;
+            replicator.record_empty_bucket(summary).await?;
         }
         Ok(())
     }
@@ -104,15 +99,23 @@ impl Sweeper {
 pub(in crate::bucket) async fn sweep_periodically(replicator: Replicator) {
     let collection = &replicator.0.bucket.collection;
     let interval = replicator.0.config.audit_interval.max(CHECK_INTERVAL);
+    // These outlast a change of the collector, which may come more often than a sweep.
+    let (mut sweeper, mut closed_epochs) = (Sweeper::default(), None);
     loop {
         let work = async {
-            let mut sweeper = Sweeper::default();
             loop {
-                let summary = *replicator.get_applied_state().get_bucket().get_summary();
+                let (end_epoch, seen_at) = *closed_epochs.get_or_insert_with(|| {
+                    let state = replicator.get_applied_state();
+                    (
+                        state.get_bucket().get_summary().first_open_epoch,
+                        Instant::now(),
+                    )
+                });
                 // This leaves a delayed request of a closed epoch time to arrive.
-                sleep(interval).await;
-                let result = (sweeper.sweep_epochs(&replicator, summary.first_open_epoch)).await;
+                sleep(interval.saturating_sub(seen_at.elapsed())).await;
+                let result = sweeper.sweep_epochs(&replicator, end_epoch).await;
                 collection.record_result(Task::Orphans, result);
+                closed_epochs = None;
             }
         };
         (replicator.run_as_collector(|state| replicator.needs_collection(state), work)).await;
