@@ -252,7 +252,7 @@ impl BackupDirectory {
 
     fn read_preserved_catalogs(&self) -> Result<Vec<(PathBuf, SavedCatalog)>> {
         let mut catalogs = Vec::new();
-        for entry in fs::read_dir(self.catalog_path.with_file_name("."))? {
+        for entry in fs::read_dir(self.catalog_path.with_file_name(""))? {
             let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
             if !name.to_string_lossy().starts_with(PRESERVED_CATALOG_PREFIX) {
                 continue;

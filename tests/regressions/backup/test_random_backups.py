@@ -122,10 +122,12 @@ class Scenario:
             self.change_state(files=files)
             self.run_backup(1, ["--catalog-only"])
 
+    def is_in_bucket(self):
+        return wait_until(self.cluster.get_store_report, 60)["phase"] == "bucket"
+
     def move_store(self):
         """The move continues after its command has been killed."""
-        is_in_bucket = self.cluster.get_store_report().get("phase") == "bucket"
-        process = start_command(self.cluster, "store move", "local" if is_in_bucket else "bucket")
+        process = start_command(self.cluster, "store move", "local" if self.is_in_bucket() else "bucket")
         with self.inject_fault(), contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(self.random.choice((0.3, 5)))
         process.kill()
@@ -245,7 +247,10 @@ class Scenario:
         }
         self.publish_files()
         self.run_backup(0, [])
+        self.run_backup(1, ["--catalog-only"])
         for self.step in range(1, step_count + 1):
+            # Most of the risk is in the bucket, which a site leaves with each restore of a full backup.
+            weights[self.move_store] = 2 if self.is_in_bucket() else 12
             [action] = self.random.choices(list(weights), list(weights.values()))
             log_line(f"step {self.step}: {action.__name__}")
             # A catalog-only backup is checked late in its life, and a full one at the end.
