@@ -144,6 +144,35 @@ class StallingProxy:
                 stream.shutdown(socket.SHUT_RDWR)
 
 
+class ReplyDroppingProxy(StallingProxy):
+    """Holds the replies from the first one at which `has_committed()` is true. `end_outage` discards them and closes their connections."""
+
+    def __init__(self, target_port, has_committed):
+        super().__init__(target_port)
+        self.has_committed, self.is_holding, self.has_ended = has_committed, threading.Event(), threading.Event()
+
+    def copy_bytes(self, source, destination, is_enabled):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                if is_enabled is self.is_receiving and not self.has_ended.is_set() and self.has_committed():
+                    self.is_holding.set()
+                    self.has_ended.wait()
+                    break
+                destination.sendall(data)
+        for stream in (source, destination):
+            with contextlib.suppress(OSError):
+                stream.shutdown(socket.SHUT_RDWR)
+
+    def end_outage(self):
+        self.has_ended.set()
+
+    def write_admin_config(self, cluster):
+        """Returns a copy of admin.toml that reaches the target through this proxy."""
+        path = Path(cluster.admin_config).with_name("admin-proxy.toml")
+        path.write_text(Path(cluster.admin_config).read_text().replace(f':{self.target_port}"', f':{self.port}"'))
+        return path
+
+
 def start_link(target_port, one_way_delay=0.0, bytes_per_second=0):
     """Returns the port of a TCP relay. It passes on each direction's FIN after its data."""
 
