@@ -143,6 +143,12 @@ class StallingProxy:
             with contextlib.suppress(OSError):
                 stream.shutdown(socket.SHUT_RDWR)
 
+    def write_admin_config(self, cluster):
+        """Returns a copy of admin.toml that reaches the target through this proxy."""
+        path = Path(cluster.admin_config).with_name("admin-proxy.toml")
+        path.write_text(Path(cluster.admin_config).read_text().replace(f':{self.target_port}"', f':{self.port}"'))
+        return path
+
 
 class ReplyDroppingProxy(StallingProxy):
     """Holds the replies from the first one at which `has_committed()` is true. `end_outage` discards them and closes their connections."""
@@ -165,12 +171,6 @@ class ReplyDroppingProxy(StallingProxy):
 
     def end_outage(self):
         self.has_ended.set()
-
-    def write_admin_config(self, cluster):
-        """Returns a copy of admin.toml that reaches the target through this proxy."""
-        path = Path(cluster.admin_config).with_name("admin-proxy.toml")
-        path.write_text(Path(cluster.admin_config).read_text().replace(f':{self.target_port}"', f':{self.port}"'))
-        return path
 
 
 def start_link(target_port, one_way_delay=0.0, bytes_per_second=0):

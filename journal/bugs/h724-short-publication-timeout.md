@@ -1,0 +1,8 @@
+# H724: a `publication_timeout` under 10 s aborts running publishes
+
+- **Found by:** an independent test (a model).
+- **Symptom:** with `publishing.publication_timeout = "5s"`, a publish that takes over about 6 s exits with 1, as with "the publication has 0 staged batches,
+  which the command contradicts". The manual says that the key concerns only interrupted publishes, and every value from `0s` is accepted.
+- **Cause:** `expire_publications` in `crates/replication/src/expiry.rs` applies the timeout to publications that are not abandoned, and a publisher renews
+  only every 10 s. The renewal then opens an empty publication with the same ID.
+- **Test:** `configuration/test_short_publication_timeout_aborts_publish.py`.
