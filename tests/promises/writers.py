@@ -115,7 +115,7 @@ class Publisher(Writer):
 
     def publish_itemized(self) -> None:
         tree = self.draw_tree()
-        with self.site.create_file(self.write_source(tree)) as changes:
+        with self.site.create_file(f"# begin\n{self.write_source(tree)}# end\n") as changes:
             self.publish_source(tree, "--itemized-from", "--itemized-from", changes)
 
     def roll_back(self) -> None:

@@ -94,14 +94,15 @@ impl Baseline {
             let doubt = "the cache has no record of a previous list that was published";
             return Ok(Some(doubt.into()));
         };
+        let has_commit = (later.generations.iter()).any(|own| own.number == previous.commit_number);
         if later.cluster != Some(previous.cluster)
-            || later.has_lost_history
+            || (later.has_lost_history && !has_commit)
             || !later.is_start_retained
             || generation < previous.commit_number
         {
             let number = previous.commit_number;
             return Ok(Some(format!(
-                "the site's history lacks generation {number}"
+                "the site's history since generation {number} is incomplete"
             )));
         }
         let mut archives = None;

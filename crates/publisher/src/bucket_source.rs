@@ -38,8 +38,6 @@ const RANGE_SIZE: u64 = 4 << 20;
 /// For one request with its retries, or one page of a listing.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
-const MAX_PAGE_LENGTH: usize = 1000;
-
 /// A directory's names, each with its object's version, or `None` for a subdirectory.
 type DirectoryListing = HashMap<Box<[u8]>, Option<FileVersion>>;
 
@@ -190,14 +188,12 @@ impl BucketSource {
         replies.filter_map(std::future::ready).collect().await
     }
 
-    /// Visits every object, or those that `change_list` writes. Returns the length of the longest page.
+    /// Visits every object, or those that `change_list` writes.
     async fn visit_objects(
         &self,
         change_list: Option<&ChangeList>,
-        page_length: usize,
         mut visit: impl FnMut(CatalogPath, FileVersion) -> Result<()>,
-    ) -> Result<usize> {
-        let mut max_length = 0;
+    ) -> Result<()> {
         let mut visit_object = |object: ObjectMeta| {
             visit(
                 self.get_relative_path(&object.location)?,
@@ -216,14 +212,10 @@ impl BucketSource {
         } else {
             let prefix =
                 (!self.url.prefix.as_ref().is_empty()).then(|| format!("{}/", self.url.prefix));
-            let mut options = PaginatedListOptions {
-                max_keys: Some(page_length),
-                ..PaginatedListOptions::default()
-            };
+            let mut options = PaginatedListOptions::default();
             loop {
                 let request = (self.client).list_paginated(prefix.as_deref(), options.clone());
-                let page = limit_duration(request).await?;
-                max_length = page.result.objects.len().max(max_length);
+                let page = (limit_duration(request).await).context("ListObjectsV2 failed")?;
                 (page.result.objects.into_iter()).try_for_each(&mut visit_object)?;
                 options.page_token = page.page_token.filter(|token| !token.is_empty());
                 if options.page_token.is_none() {
@@ -231,7 +223,7 @@ impl BucketSource {
                 }
             }
         }
-        Ok(max_length)
+        Ok(())
     }
 
     /// A listing is no snapshot, so this lists twice and fails on a difference.
@@ -246,10 +238,7 @@ impl BucketSource {
             }
             listing.add_entry(path, Some(version))
         };
-        let page_length = (self
-            .visit_objects(change_list, MAX_PAGE_LENGTH, add_object)
-            .await)
-            .with_context(describe_failure)?;
+        (self.visit_objects(change_list, add_object).await).with_context(describe_failure)?;
         // A bucket has no absent prefix, so this is how a mistyped one appears.
         ensure!(
             count > 0 || change_list.is_some(),
@@ -264,16 +253,10 @@ impl BucketSource {
                 _ => bail!("{path} changed meanwhile; publish again once the bucket is complete"),
             }
         };
-        // The library takes any reply without a continuation token for the last page, even a truncated one or
-        // an error document. With shorter pages than the store has sent, this listing cannot end at the same key.
-        (self
-            .visit_objects(change_list, page_length.max(2) - 1, check_object)
-            .await)
-            .with_context(describe_failure)?;
+        (self.visit_objects(change_list, check_object).await).with_context(describe_failure)?;
         ensure!(
             count == 0,
-            "objects of {} were deleted while it was listed, or its replies to ListObjectsV2 end early; \
-             publish again once it is complete",
+            "objects of {} were deleted while it was listed; publish again once it is complete",
             self.url
         );
         // The library drops the final slash of a key. So only a request can tell an empty file from

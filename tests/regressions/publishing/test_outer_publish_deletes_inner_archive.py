@@ -2,10 +2,11 @@
 
 deployment.md has a job run `publish /srv/mirror --delete-after 2d` at `/`. credentials.md and publishing.md add jobs
 with a prefix and a credential of their own. `rollback` refuses to touch such an inner archive, but `publish` does not.
-Expected: the inner archive stays, or the outer publish fails or names it. Got: exit code 0 with no warning, then 404.
+Expected: the inner archive stays. Got: exit code 0 with no warning, then 404.
 --control gives the outer job `--exclude /docs`.
 """
 
+import shutil
 import time
 
 import pytest
@@ -34,4 +35,45 @@ def test_outer_publish_deletes_inner_archive(cluster):
     log_line(result.output)
     time.sleep(DELETE_AFTER_SECONDS + 5)
     status = get_response_status(cluster, "/docs/page-200.html")
-    assert status == 200 or "/docs" in result.output, f"status {status}; the outer publish printed: {result.output}"
+    assert (result.returncode, status) == (0, 200), f"status {status}; the outer publish printed: {result.output}"
+
+
+@pytest.mark.bug("L618", "--overlap")
+def test_inner_archive_stays_whatever_the_outer_source_has_there(cluster, tmp_path):
+    mirror, removals = tmp_path / "mirror", tmp_path / "removals"
+    write_files(mirror, {"hello.txt": b"a", "pub/docs/README": b"readme"})
+    run_checked(cluster, "publish", mirror)
+    cluster.publish_files(
+        {"page": b"page", "old": b"old", ".htaccess": b"x"}, "--prefix=/pub/docs", "--include-secret=*"
+    )
+
+    def check_publish(expected_exit_code, *options):
+        result = cluster.run_command("publish", mirror, "--max-delete=100", *(options or ["--delete"]))
+        statuses = [get_response_status(cluster, f"/pub/docs/{name}") for name in ("page", ".htaccess")]
+        assert (result.returncode, statuses) == (expected_exit_code, [200, 200]), result.output
+
+    check_publish(0)
+    write_files(mirror, {"pub/docs/README": b"changed"})
+    check_publish(1)
+    check_publish(0, "--checksum")
+    check_publish(0)
+    (mirror / "pub").chmod(0o700)
+    check_publish(0)
+    shutil.rmtree(mirror / "pub")
+    check_publish(0)
+    removals.write_text("pub\npub/docs/old\n")
+    check_publish(0, "--remove-from", removals)
+    assert get_response_status(cluster, "/pub/docs/old") == 404
+    write_files(mirror, {"pub": b"file"})
+    check_publish(1)
+    run_checked(cluster, "archives remove", "/pub/docs")
+    run_checked(cluster, "publish", mirror, "--delete", "--max-delete=100")
+    assert get_response_status(cluster, "/pub/docs/page") == 404
+
+
+def test_publish_of_a_subdirectory_leaves_its_archive_to_the_outer_job(cluster, tmp_path):
+    write_files(tmp_path, {"hello.txt": b"a", "debian/kept": b"kept", "debian/old": b"old"})
+    run_checked(cluster, "publish", tmp_path / "debian", "--prefix=/debian")
+    (tmp_path / "debian/old").unlink()
+    run_checked(cluster, "publish", tmp_path, "--delete")
+    assert get_response_status(cluster, "/debian/old") == 404

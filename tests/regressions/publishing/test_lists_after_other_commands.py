@@ -1,0 +1,104 @@
+"""PUB-29, PUB-30: a list gives the right result although another command has changed the site since the last one."""
+
+import signal
+
+import pytest
+
+from regressions.support.case import log_line
+from regressions.support.cluster import MIB, start_command, write_files
+from regressions.support.commands import get_generation, restore_site, run_checked
+from regressions.support.http_client import fetch_when_available, get_response, get_response_status
+from regressions.support.processes import pause_while_reading
+from regressions.support.rsync_job import FULL_COMPARISON_MESSAGE, RsyncJob
+from regressions.support.waiting import wait_until
+
+
+def run_job(job, **options):
+    """Returns whether the publish has read only the listed paths."""
+    exit_code, output = job.run(**options)
+    log_line(output)
+    assert exit_code == 0, output
+    return FULL_COMPARISON_MESSAGE not in output
+
+
+@pytest.mark.bug("W618", "--trusted")
+def test_list_is_trusted_until_its_archive_changes(cluster, tmp_path):
+    write_files(tmp_path, {"index": b"1", "old": b"old", "withdrawn": b"withdrawn"})
+    job = RsyncJob(cluster, f"{tmp_path}/")
+    assert not run_job(job)
+    (tmp_path / "old").unlink()
+    assert run_job(job, publish_options=["--delete-after=1s"])
+    assert wait_until(lambda: get_response_status(cluster, "/debian/old") == 404, 60)
+    cluster.publish_files({"a": b"a"}, "--prefix=/debian/security")
+    cluster.publish_files({"a": b"a"}, "--prefix=/other")
+    run_checked(cluster, "backup", cluster.directory / "backup")
+    write_files(tmp_path, {"index": b"22"})
+    assert run_job(job)
+
+    restore_site(cluster, cluster.directory / "backup")
+    assert not run_job(job)
+    assert fetch_when_available(cluster, "/debian/index")[2] == b"22"
+    assert run_job(job)
+
+    run_checked(cluster, "takedown", "/debian/withdrawn")
+    content_hash = run_checked(cluster, "takedown", "--list").stdout.split()[0]
+    assert wait_until(lambda: not list(cluster.directory.rglob(f"{content_hash}*")), 60)
+    run_checked(cluster, "takedown", "--lift", content_hash)
+    run_job(job)
+    assert get_response(cluster, "/debian/withdrawn")[2] == b"withdrawn"
+    assert get_response_status(cluster, "/debian/security/a") == 200
+
+
+@pytest.mark.bug("W618", "--files-from")
+def test_plain_list_after_released_rollback_repairs_only_reverted_paths(cluster, tmp_path):
+    source, list_path = tmp_path / "source", tmp_path / "list"
+
+    def publish_files(files):
+        write_files(source, files)
+        list_path.write_text("\n".join(files))
+        run_checked(cluster, "publish", source, "--prefix=/p", "--files-from", list_path)
+
+    write_files(source, {"unlisted": b"embargoed"})
+    publish_files({"index": b"1", "changed": b"1", "fixed": b"1"})
+    generation = get_generation(cluster)
+    publish_files({"index": b"2", "changed": b"2", "fixed": b"2", "pool/good": b"2", "pool/bad": b"2"})
+    run_checked(cluster, "rollback", generation, "--prefix=/p", "--hold")
+    run_checked(cluster, "hold", "--release", "/p")
+    cluster.publish_files({"fixed": b"by another job"}, "--prefix=/p")
+    (source / "pool/bad").unlink()
+    publish_files({"index": b"3"})
+    bodies = [get_response(cluster, f"/p/{path}")[2] for path in ("index", "changed", "pool/good", "fixed")]
+    assert bodies == [b"3", b"2", b"2", b"by another job"]
+    assert [get_response_status(cluster, f"/p/{path}") for path in ("pool/bad", "unlisted")] == [404, 404]
+
+
+@pytest.mark.bug("L606", "--remove-from")
+def test_older_removal_list_keeps_republished_file(cluster, tmp_path):
+    source, written, removed = tmp_path / "source", tmp_path / "written", tmp_path / "removed"
+    write_files(source, {"index": b"index", "a.deb": b"old", "b.deb": b"old"})
+    run_checked(cluster, "publish", source)
+    (source / "a.deb").unlink()
+    write_files(source, {"image": bytes(256 * MIB)})
+    write_files(tmp_path, {"written": b"image\n", "removed": b"a.deb\nb.deb\n", "later": b"a.deb\n"})
+    first_publish = start_command(cluster, "publish", source, "--files-from", written, "--remove-from", removed)
+    pause_while_reading(first_publish, source / "image")
+    write_files(source, {"a.deb": b"repaired"})
+    run_checked(cluster, "publish", source, "--files-from", tmp_path / "later")
+    first_publish.send_signal(signal.SIGCONT)
+    output = first_publish.communicate(timeout=60)[0]
+    assert (get_response(cluster, "/a.deb")[2], get_response_status(cluster, "/b.deb")) == (b"repaired", 404), output
+
+
+@pytest.mark.bug("W761", xfail=True)
+def test_plain_list_after_restore_repeats_lost_lists(cluster, tmp_path):
+    source, list_path = tmp_path / "source", tmp_path / "list"
+    for name in ("first", "lost", "last"):
+        if name == "lost":
+            run_checked(cluster, "backup", tmp_path / "backup")
+        elif name == "last":
+            restore_site(cluster, tmp_path / "backup")
+        write_files(source, {name: b"content"})
+        list_path.write_text(name)
+        result = run_checked(cluster, "publish", source, "--files-from", list_path)
+    print(result.output)
+    assert fetch_when_available(cluster, "/lost")[0] == 200
