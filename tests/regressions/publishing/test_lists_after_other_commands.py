@@ -7,10 +7,13 @@ import pytest
 from regressions.support.case import log_line
 from regressions.support.cluster import MIB, start_command, write_files
 from regressions.support.commands import get_generation, restore_site, run_checked
+from regressions.support.disks import get_blob_path
 from regressions.support.http_client import fetch_when_available, get_response, get_response_status
 from regressions.support.processes import pause_while_reading
 from regressions.support.rsync_job import FULL_COMPARISON_MESSAGE, RsyncJob
 from regressions.support.waiting import wait_until
+
+WITHDRAWN = bytes(MIB)
 
 
 def run_job(job, **options):
@@ -23,7 +26,7 @@ def run_job(job, **options):
 
 @pytest.mark.bug("W618", "--trusted")
 def test_list_is_trusted_until_its_archive_changes(cluster, tmp_path):
-    write_files(tmp_path, {"index": b"1", "old": b"old", "withdrawn": b"withdrawn"})
+    write_files(tmp_path, {"index": b"1", "old": b"old", "withdrawn": WITHDRAWN})
     job = RsyncJob(cluster, f"{tmp_path}/")
     assert not run_job(job)
     (tmp_path / "old").unlink()
@@ -40,12 +43,14 @@ def test_list_is_trusted_until_its_archive_changes(cluster, tmp_path):
     assert fetch_when_available(cluster, "/debian/index")[2] == b"22"
     assert run_job(job)
 
+    blob_path = get_blob_path(cluster.origins[0], WITHDRAWN)
+    assert blob_path.exists()
     run_checked(cluster, "takedown", "/debian/withdrawn")
     content_hash = run_checked(cluster, "takedown", "--list").stdout.split()[0]
-    assert wait_until(lambda: not list(cluster.directory.rglob(f"{content_hash}*")), 60)
+    assert wait_until(lambda: not blob_path.exists(), 60)
     run_checked(cluster, "takedown", "--lift", content_hash)
-    run_job(job)
-    assert get_response(cluster, "/debian/withdrawn")[2] == b"withdrawn"
+    assert not run_job(job)
+    assert get_response(cluster, "/debian/withdrawn")[2] == WITHDRAWN
     assert get_response_status(cluster, "/debian/security/a") == 200
 
 
