@@ -15,4 +15,4 @@
 - **Tests:** `L64` and `random_snapshots_change_no_outcome_and_no_state` (1,200 seeds, formats 1 to 6), which fail without the fix.
   `snapshot_in_third_format_keeps_staged_path_count` is the expected failure for the first limit.
 
-Closed: origins before 0.4.0 [are refused](../supported-releases.md), and only they had what remained.
+Origins before 0.4.0 [are refused](../supported-releases.md). The first limit stays open for a catalog of format 3, between the start of an upgraded site and the entry that raises its format.

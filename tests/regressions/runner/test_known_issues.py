@@ -1,4 +1,4 @@
-"""docs/known-issues.md and the cases that are expected to fail name the same bugs."""
+"""The README's known issues and the tests that are expected to fail name the same bugs."""
 
 import ast
 import re
@@ -6,6 +6,10 @@ from pathlib import Path
 
 CASE_DIRECTORY = Path(__file__).parents[1]
 REPOSITORY = CASE_DIRECTORY.parents[1]
+BUG_ID = r"[LWXHBU]\d+"
+# The `should_panic` tests whose panic is the product's correct behaviour.
+INTENDED_PANIC_TESTS = {"reservation_cannot_reach_later_sequence_numbers"}
+RUST_TEST = re.compile(r"(?P<prelude>(?:^ *(?:///|#\[).*\n)+) *(?:async )?fn (?P<name>\w+)", re.MULTILINE)
 
 
 def list_open_case_ids():
@@ -16,11 +20,31 @@ def list_open_case_ids():
                 yield ast.literal_eval(node.args[0])
 
 
-def test_known_issues_match_open_cases():
-    text = (REPOSITORY / "docs/known-issues.md").read_text()
-    listed_ids = set(re.findall(r"\b[LWXHBU]\d+\b", text))
-    # An ID with * has a test of another kind, which its line names.
-    exempt_ids = set(re.findall(r"\b([LWXHBU]\d+)\*", text))
-    assert listed_ids - exempt_ids == set(list_open_case_ids())
+def list_open_rust_test_ids():
+    for path in (path for name in ("crates", "tests", "tools") for path in (REPOSITORY / name).rglob("*.rs")):
+        text = path.read_text()
+        tests = [test for test in RUST_TEST.finditer(text) if "#[should_panic" in test["prelude"]]
+        assert len(tests) == text.count("#[should_panic"), f"{path} has a `should_panic` that RUST_TEST does not match"
+        for test in tests:
+            if test["name"] not in INTENDED_PANIC_TESTS:
+                comment = re.search(rf"/// An expected failure\b.*?\b({BUG_ID})\b", test["prelude"])
+                assert comment, f"{test['name']} in {path} lacks the comment `/// An expected failure: ID`"
+                yield comment[1]
+
+
+def read_known_issues():
+    """Returns the text of each line of the README's last section by its bug ID."""
+    section = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1]
+    lines = re.findall(rf"^- ({BUG_ID}): (.*)$", section, re.MULTILINE)
+    assert len(dict(lines)) == section.count("\n- "), "each line must start with a bug ID of its own"
+    return dict(lines)
+
+
+def test_known_issues_match_expected_failures():
+    tested_ids = {bug_id for bug_id, text in read_known_issues().items() if not text.endswith(" No test.")}
+    assert tested_ids == {*list_open_case_ids(), *list_open_rust_test_ids()}
+
+
+def test_known_issues_have_journal_files():
     journal_ids = {path.name.split("-")[0].upper() for path in (REPOSITORY / "journal/bugs").iterdir()}
-    assert listed_ids <= journal_ids
+    assert read_known_issues().keys() - journal_ids == set()

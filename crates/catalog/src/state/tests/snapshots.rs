@@ -273,7 +273,8 @@ fn seventh_format_applies_commands_as_release_0_5_0_does() {
     assert_eq!(hash, EXPECTED_SEVENTH_HASH);
 }
 
-/// An expected failure: format 3 must apply commands and write snapshots as release 0.3.0 does.
+/// An expected failure: the open part of L64. Format 3 must apply commands and write snapshots
+/// as release 0.3.0 does.
 #[test]
 #[should_panic(expected = "staged_path_count differs")]
 fn snapshot_in_third_format_keeps_staged_path_count() {

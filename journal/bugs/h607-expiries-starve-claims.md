@@ -1,0 +1,7 @@
+# H607: expiries defeat `rollback` and a full `publish --delete-after` (open)
+
+- **Found by:** an independent test (a model).
+- **Symptom:** in an archive where a path expires every second, any such command that takes over a second exits with 3 after 24 s, and holds up the archive's publishes until then.
+- **Cause:** the leader's removal is exempt from claims like every command that is no publish. Its pacing counts only the removals that thinning has kept, so it never starts.
+- **Untried remedy:** make the removal wait for a granted claim, and count removals independently of the history.
+- **Test:** `scripts/test-regressions H607`, an expected failure.
