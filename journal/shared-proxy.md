@@ -30,6 +30,18 @@ Not built:
 - **A cache of verified blobs.** A farm's second machine would need one round trip. The first gains nothing, and origins would count bytes that no edge sends.
 - **`split` mode from the proxy to the site.** It would equal a direct download and end H126 and B59, but needs a second client on OpenSSL, and makes downloads depend on their origin again.
 
+The window gave a wrong answer ([W608](bugs/w608-proxy-starts-replaced-response.md)), and release 0.5.1 replaced it with batches of revalidations whose answers last 25 ms.
+The same measurement, with development builds at a load average of 50:
+
+| Proxy, and apt's depth | 30 ms | 150 ms | Origin share |
+|---|---|---|---|
+| 0.5.0, 10 | 2.00, 1.88, 1.79 | 7.36, 7.52, 7.32 | 0.9 to 1.0% |
+| Batches, 10 | 2.44, 2.51, 2.57 | 10.28, 10.31, 9.71 | 1.3 to 1.4% |
+| 0.5.0, 32 | 0.99, 0.94, 0.87 | 3.27, 3.50, 3.39 | 1.2 to 1.5% |
+| Batches, 32 | 1.02, 1.14, 1.11 | 3.78, 4.12, 4.55 | 1.8% |
+
+That costs 1.2 to 1.4 times, where a return to 0.4.0's single revalidations would cost 4.3 times.
+
 ## Limits
 
 Two semaphores of `max_connections` bound the connections and the requests that start before their turn. Without a permit, a request starts at its turn, so a full proxy is slower

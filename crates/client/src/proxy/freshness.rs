@@ -1,8 +1,7 @@
 //! Decides whether a pipelined response may keep the version that the site chose before its turn.
 //!
-//! The site starts a pipelined response when at most a window of bytes remains ahead of it, and the
-//! response then keeps its version. The proxy applies the same rule to the request that chose or
-//! confirmed the version, and limits that request's age too.
+//! It may only if the site's answer for it has just arrived, as that of a request sent at its turn would
+//! have. Responses that follow each other without a wait thus share the round trip of their revalidations.
 
 use std::{
     collections::BTreeMap,
@@ -12,58 +11,35 @@ use std::{
 use http::{HeaderValue, Method, header};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::pipeline::{MAX_PIPELINE_DEPTH, join_task};
 use crate::{Client, session::SiteRequest};
 
-/// A response is revalidated if the request that confirmed its version is this old at its turn.
-const MAX_UNVALIDATED_AGE: Duration = Duration::from_secs(2);
-/// The site's least window. A local client that reads more in [`MAX_UNVALIDATED_AGE`] has that much.
-const MIN_WINDOW_LENGTH: u64 = 512 << 10;
+/// An answer that has arrived this long before its response's turn is outdated.
+const MAX_ANSWER_AGE: Duration = Duration::from_millis(25);
+/// So is the answer to a request that was sent this long before the turn.
+const MAX_REQUEST_AGE: Duration = Duration::from_secs(2);
 
-/// The body bytes that one local connection has taken.
-#[derive(Default)]
-pub(super) struct Progress {
-    sent_length: u64,
-    /// Decays with the time constant [`MAX_UNVALIDATED_AGE`], as of `updated_at`.
-    recent_length: f64,
-    updated_at: Option<Instant>,
+/// A request to the site that is sent before its response's turn.
+pub(super) struct EarlyRequest<Answer> {
+    pub send_time: Instant,
+    /// Gives the answer with the time of its arrival.
+    task: AbortOnDropHandle<(Answer, Instant)>,
 }
 
-/// Until when the answer to a request may start a response.
-#[derive(Clone, Copy)]
-pub(super) struct Deadline {
-    time: Instant,
-    max_sent_length: u64,
-}
-
-impl Deadline {
-    pub fn is_too_old(&self, now: Instant) -> bool {
-        now >= self.time
-    }
-}
-
-impl Progress {
-    pub fn record_sent(&mut self, length: u64, now: Instant) {
-        self.recent_length = self.get_recent_length(now) + length as f64;
-        self.updated_at = Some(now);
-        self.sent_length += length;
+impl<Answer: Send + 'static> EarlyRequest<Answer> {
+    pub fn start(request: impl Future<Output = Answer> + Send + 'static) -> Self {
+        let send_time = Instant::now();
+        let task = tokio::spawn(async { (request.await, Instant::now()) });
+        let task = AbortOnDropHandle::new(task);
+        Self { send_time, task }
     }
 
-    fn get_recent_length(&self, now: Instant) -> f64 {
-        let elapsed = now - self.updated_at.unwrap_or(now);
-        self.recent_length * (-elapsed.div_duration_f64(MAX_UNVALIDATED_AGE)).exp()
-    }
-
-    /// Returns the deadline of a request that is sent to the site at `now` or later.
-    pub fn create_deadline(&self, now: Instant) -> Deadline {
-        let window_length = MIN_WINDOW_LENGTH.max(self.get_recent_length(now) as u64);
-        Deadline {
-            time: now + MAX_UNVALIDATED_AGE,
-            max_sent_length: self.sent_length + window_length,
-        }
-    }
-
-    pub fn meets_deadline(&self, deadline: Deadline, now: Instant) -> bool {
-        !deadline.is_too_old(now) && self.sent_length <= deadline.max_sent_length
+    /// Also tells whether the answer may start a response whose turn has come at `turn_time`.
+    pub async fn wait_for_answer(self, turn_time: Instant) -> (Answer, bool) {
+        let (answer, arrival_time) = join_task(self.task).await;
+        let is_current = turn_time < arrival_time + MAX_ANSWER_AGE
+            && turn_time < self.send_time + MAX_REQUEST_AGE;
+        (answer, is_current)
     }
 }
 
@@ -86,56 +62,51 @@ impl Validators {
 }
 
 /// Gives the validators of the version that the site serves.
-pub(super) type Revalidation = AbortOnDropHandle<Option<Validators>>;
+type Revalidation = EarlyRequest<Option<Validators>>;
 
 struct WaitingResponse {
     request: SiteRequest,
-    body_length: u64,
-    revalidation: Option<(Deadline, Revalidation)>,
+    revalidation: Option<Revalidation>,
 }
 
-/// The responses of one connection that have arrived and can be revalidated, by index in the pipeline.
+/// The responses of one connection that have arrived and can be revalidated.
 #[derive(Default)]
-pub(super) struct WaitingResponses(BTreeMap<usize, WaitingResponse>);
+pub(super) struct WaitingResponses {
+    /// By index in the pipeline.
+    responses: BTreeMap<usize, WaitingResponse>,
+    /// The index at which the last batch of revalidations began.
+    batch_index: Option<usize>,
+}
 
 impl WaitingResponses {
-    pub fn add_response(&mut self, index: usize, request: SiteRequest, body_length: u64) {
+    pub fn add_response(&mut self, index: usize, request: SiteRequest) {
+        let revalidation = None;
         let response = WaitingResponse {
             request,
-            body_length,
-            revalidation: None,
+            revalidation,
         };
-        self.0.insert(index, response);
+        self.responses.insert(index, response);
     }
 
     pub fn remove_responses_before(&mut self, index: usize) {
-        self.0 = self.0.split_off(&index);
+        self.responses = self.responses.split_off(&index);
     }
 
-    /// Returns a revalidation that meets its deadline for the response at `index`, whose turn has come.
-    /// If that needs a request, the responses that the local client is expected to reach within its
-    /// deadline are revalidated in the same round trip.
-    pub fn take_revalidation(
-        &mut self,
-        index: usize,
-        client: &Client,
-        progress: &Progress,
-        now: Instant,
-    ) -> Option<Revalidation> {
-        if let Some((deadline, revalidation)) = self.0.get_mut(&index)?.revalidation.take()
-            && progress.meets_deadline(deadline, now)
-        {
-            return Some(revalidation);
+    /// Returns the revalidation that an earlier batch has started for the response at `index`.
+    pub fn take_revalidation(&mut self, index: usize) -> Option<Revalidation> {
+        self.responses.get_mut(&index)?.revalidation.take()
+    }
+
+    /// Revalidates the response at `index`, and with it later ones: in all, twice as many as were sent
+    /// since the last batch. So at most half of the requests are wasted on a slow link.
+    pub fn start_batch(&mut self, index: usize, client: &Client) -> Option<Revalidation> {
+        self.responses.get(&index)?;
+        let count = (self.batch_index.replace(index))
+            .map_or(MAX_PIPELINE_DEPTH, |previous| 2 * (index - previous));
+        for (_, response) in self.responses.range_mut(index..).take(count) {
+            response.revalidation = Some(start_revalidation(client, &response.request));
         }
-        let (deadline, mut length_ahead) = (progress.create_deadline(now), 0);
-        for (_, response) in self.0.range_mut(index..) {
-            if length_ahead as f64 > progress.get_recent_length(now) {
-                break;
-            }
-            response.revalidation = Some((deadline, start_revalidation(client, &response.request)));
-            length_ahead = response.body_length.saturating_add(length_ahead);
-        }
-        Some(self.0.remove(&index)?.revalidation?.1)
+        self.take_revalidation(index)
     }
 }
 
@@ -145,34 +116,26 @@ fn start_revalidation(client: &Client, request: &SiteRequest) -> Revalidation {
         method: Method::HEAD,
         ..request.clone()
     };
-    AbortOnDropHandle::new(tokio::spawn(async move {
+    EarlyRequest::start(async move {
         Validators::from_response(&client.send_site_request(request).await.ok()?)
-    }))
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn deadline_passes_after_the_window_or_two_seconds() {
-        let (mut progress, start) = (Progress::default(), Instant::now());
-        let deadline = progress.create_deadline(start);
-        progress.record_sent(512 << 10, start);
-        assert!(progress.meets_deadline(deadline, start + Duration::from_millis(1999)));
-        assert!(!progress.meets_deadline(deadline, start + Duration::from_secs(2)));
-        progress.record_sent(1, start);
-        assert!(!progress.meets_deadline(deadline, start));
-    }
-
-    #[test]
-    fn window_follows_what_the_client_has_read_recently() {
-        let (mut progress, start) = (Progress::default(), Instant::now());
-        progress.record_sent(10 << 20, start);
-        let get_window_length = |seconds| {
-            let deadline = progress.create_deadline(start + Duration::from_secs(seconds));
-            deadline.max_sent_length - progress.sent_length
-        };
-        assert_eq!([0, 10].map(get_window_length), [10 << 20, 512 << 10]);
+    #[tokio::test]
+    async fn answer_is_current_only_if_it_has_just_arrived_for_a_recent_request() {
+        for (request_age, answer_age, expected) in
+            [(30, 24, true), (30, 25, false), (2000, 0, false)]
+        {
+            let send_time = Instant::now();
+            let turn_time = send_time + Duration::from_millis(request_age);
+            let arrival_time = turn_time - Duration::from_millis(answer_age);
+            let task = AbortOnDropHandle::new(tokio::spawn(async move { ((), arrival_time) }));
+            let request = EarlyRequest { send_time, task };
+            assert_eq!(request.wait_for_answer(turn_time).await.1, expected);
+        }
     }
 }

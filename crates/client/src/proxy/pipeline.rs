@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http::{Method, Request, Response, header, request::Parts};
 use parking_lot::Mutex;
 use splitkey_link::digest::TOKEN_LIFETIME;
@@ -25,7 +25,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
-    freshness::{Deadline, Progress, Validators, WaitingResponses},
+    freshness::{EarlyRequest, Validators, WaitingResponses},
     needs_etag_trailer,
 };
 use crate::{
@@ -139,7 +139,6 @@ pub(super) struct Pipeline {
     /// Shared by all connections. Each request that starts before its turn holds one until then.
     early_start_permits: Arc<Semaphore>,
     window: watch::Sender<ReadWindow>,
-    progress: Arc<Mutex<Progress>>,
     waiting_responses: Arc<Mutex<WaitingResponses>>,
 }
 
@@ -152,9 +151,7 @@ pub(super) struct StartedRequest {
 }
 
 struct EarlyStart {
-    response: AbortOnDropHandle<Result<Response<ByteStream>, Error>>,
-    time: Instant,
-    deadline: Deadline,
+    request: EarlyRequest<Result<Response<ByteStream>, Error>>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -164,7 +161,6 @@ impl Pipeline {
             client,
             early_start_permits,
             window: watch::Sender::default(),
-            progress: Arc::default(),
             waiting_responses: Arc::default(),
         }
     }
@@ -179,14 +175,12 @@ impl Pipeline {
 
     /// `index` counts the connection's earlier requests.
     pub fn start_request(&self, request: SiteRequest, index: usize) -> StartedRequest {
-        let (slot, time) = (self.create_slot(index), Instant::now());
+        let slot = self.create_slot(index);
         let permit = self.early_start_permits.clone().try_acquire_owned();
         let early_start = permit.ok().map(|permit| {
             let response = self.clone().send_request(request.clone(), slot.clone());
             EarlyStart {
-                deadline: self.progress.lock().create_deadline(time),
-                response: AbortOnDropHandle::new(tokio::spawn(response)),
-                time,
+                request: EarlyRequest::start(response),
                 _permit: permit,
             }
         });
@@ -218,17 +212,13 @@ impl Pipeline {
         self.waiting_responses
             .lock()
             .remove_responses_before(index + 1);
-        let response = match early_response {
+        match early_response {
             Some(response) => response,
             None => {
                 (self.window).send_modify(|window| window.current_index = index);
                 (self.clone().send_request(request, self.create_slot(index))).await
             }
-        };
-        let progress = self.progress.clone();
-        let record_chunk =
-            move |chunk: &Bytes| (progress.lock()).record_sent(chunk.len() as u64, Instant::now());
-        Ok(response?.map(|body| body.inspect_ok(record_chunk).boxed()))
+        }
     }
 
     /// Makes `slot` the current one. Returns `None` if its request must be sent again.
@@ -240,26 +230,28 @@ impl Pipeline {
         let now = Instant::now();
         // The body was discarded, or the edge may refuse its token.
         let is_expired = slot.discard_signal.is_cancelled()
-            || (!slot.is_reading.load(Ordering::Relaxed) && now - start.time >= MAX_TOKEN_AGE);
+            || (!slot.is_reading.load(Ordering::Relaxed)
+                && now - start.request.send_time >= MAX_TOKEN_AGE);
         (self.window).send_modify(|window| window.current_index = slot.index);
-        if !start.response.is_finished() && !start.deadline.is_too_old(now) {
-            return Some(join_task(start.response).await);
+        let (response, is_current) = start.request.wait_for_answer(now).await;
+        if is_current && !is_expired {
+            return Some(response);
         }
-        let response = join_task(start.response)
-            .await
-            .ok()
-            .filter(|_| !is_expired)?;
-        if self.progress.lock().meets_deadline(start.deadline, now) {
-            return Some(Ok(response));
-        }
-        let revalidation = self.waiting_responses.lock().take_revalidation(
-            slot.index,
-            &self.client,
-            &self.progress.lock(),
-            Instant::now(),
-        )?;
-        let validators = join_task(revalidation).await?;
+        let response = response.ok().filter(|_| !is_expired)?;
+        let validators = self.revalidate_response(slot.index).await?;
         (Some(validators) == Validators::from_response(&response)).then_some(Ok(response))
+    }
+
+    /// Returns the validators that the site has now for the response at `index`, whose turn has come.
+    async fn revalidate_response(&self, index: usize) -> Option<Validators> {
+        let started = self.waiting_responses.lock().take_revalidation(index);
+        if let Some(revalidation) = started
+            && let (validators, true) = revalidation.wait_for_answer(Instant::now()).await
+        {
+            return validators;
+        }
+        let revalidation = (self.waiting_responses.lock()).start_batch(index, &self.client)?;
+        revalidation.wait_for_answer(Instant::now()).await.0
     }
 
     async fn send_request(
@@ -273,13 +265,13 @@ impl Pipeline {
             .and_then(|value| value.to_str().ok()?.parse().ok())
             .unwrap_or_default();
         if request.method == Method::GET && Validators::from_response(&response).is_some() {
-            (self.waiting_responses.lock()).add_response(slot.index, request, length);
+            (self.waiting_responses.lock()).add_response(slot.index, request);
         }
         Ok(response.map(|body| start_reading(body, length, start_time, slot)))
     }
 }
 
-async fn join_task<T>(task: AbortOnDropHandle<T>) -> T {
+pub(super) async fn join_task<T>(task: AbortOnDropHandle<T>) -> T {
     (task.await).unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
