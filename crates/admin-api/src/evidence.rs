@@ -269,6 +269,7 @@ pub struct HistoryPoint {
     pub responses_per_second: f64,
     pub cut_responses_per_second: f64,
     pub refusals_per_second: f64,
+    /// The minute's minimum.
     pub up_edge_count: f64,
 }
 

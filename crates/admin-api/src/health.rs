@@ -103,7 +103,7 @@ impl GenerationStatus {
         };
         let provenance = state.get_provenance(summary.generation);
         Some(Self {
-            generation: state.generation(),
+            generation: summary.generation,
             published_at: SystemTime::UNIX_EPOCH + Duration::from_secs(summary.published_at),
             author: provenance.map(|provenance| provenance.author.clone()),
             kind: kind.into(),

@@ -28,7 +28,7 @@ impl Rpc for GetRateHistory {
     type Reply = RateHistory;
 }
 
-/// The sampled seconds and their means, by origin and by the minute's start.
+/// The sampled seconds, their means and their least count of edges, by origin and by the minute's start.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RateHistory(BTreeMap<String, BTreeMap<u64, (f64, HistoryPoint)>>);
 
@@ -44,6 +44,9 @@ impl RateHistory {
         });
         let minutes = self.0.entry(origin.into()).or_default();
         let (seconds, point) = minutes.entry(start).or_default();
+        if *seconds == 0.0 || sample.up_edge_count < point.up_edge_count {
+            point.up_edge_count = sample.up_edge_count;
+        }
         *seconds += duration_seconds;
         point.unix_time = start;
         for (mean, value) in list_means(point).into_iter().zip(list_means(&mut sample)) {
@@ -118,14 +121,13 @@ fn sum_samples(samples: &[(f64, HistoryPoint)], length_seconds: f64) -> HistoryP
     sum
 }
 
-fn list_means(point: &mut HistoryPoint) -> [&mut f64; 6] {
+fn list_means(point: &mut HistoryPoint) -> [&mut f64; 5] {
     [
         &mut point.delivered_bytes_per_second,
         &mut point.origin_sent_bytes_per_second,
         &mut point.responses_per_second,
         &mut point.cut_responses_per_second,
         &mut point.refusals_per_second,
-        &mut point.up_edge_count,
     ]
 }
 

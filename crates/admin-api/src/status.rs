@@ -111,6 +111,12 @@ impl SiteStatus {
         self.problems.iter().any(|problem| problem.kind == kind)
     }
 
+    /// Returns `None` while the fleet's state is unknown.
+    pub fn count_up_edges(&self) -> Option<usize> {
+        let up_edges = self.edges.iter().filter(|edge| edge.state == "up");
+        (!self.is_fleet_unknown()).then(|| up_edges.count())
+    }
+
     /// Returns `None` if no DNS server reports.
     pub(crate) fn count_edges_in_dns(&self) -> Option<usize> {
         let counts = self.regions.iter().flat_map(|region| region.in_dns_count);

@@ -134,7 +134,10 @@ pub fn list_archive_ages(state: &CatalogState) -> Vec<ArchiveAge> {
         .map(|summary| (summary.generation, summary.published_at)),
     );
     let change_times = BTreeMap::from_iter(state.iter_histories().filter_map(|(key, versions)| {
-        let time = generation_times.get(&versions.last()?.generation)?;
+        let mut pairs = versions.array_windows().rev();
+        let change = pairs.find(|[previous, version]| !version.repeats_content(previous));
+        let version = change.map(|[_, version]| version).or(versions.first())?;
+        let time = generation_times.get(&version.generation)?;
         Some((key.as_ref()?, *time))
     }));
     let publishes = BTreeMap::from_iter(state.iter_archives());

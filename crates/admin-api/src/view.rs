@@ -49,7 +49,7 @@ pub(crate) fn create_checked_cell(value: impl ToString, is_problem: bool) -> Cel
 impl SiteStatus {
     pub fn list_figures(&self) -> Vec<Figure> {
         let counters = &self.counters;
-        let up_count = self.edges.iter().filter(|edge| edge.state == "up").count();
+        let up_count = self.count_up_edges().unwrap_or(0);
         let (recent, regions) = (&self.last_minute, || self.regions.iter());
         let draining_count: usize = regions().map(|region| region.draining_count).sum();
         let in_dns_count = self.count_edges_in_dns();

@@ -14,6 +14,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use splitkey_pages::read_cached;
 
 use super::{CatalogPath, ElapsedTime, Generation, Tree, sorted_map::SortedMap};
 
@@ -78,6 +79,12 @@ impl Version {
 
     pub fn has_content(&self) -> bool {
         self.content.as_tree().is_some()
+    }
+
+    /// Tells whether its generation, such as a hold, has left the content of `previous` unchanged. Such
+    /// versions share all pages, so this does not block.
+    pub fn repeats_content(&self, previous: &Self) -> bool {
+        read_cached(|| self.content.is_equivalent(&previous.content)).unwrap_or(false)
     }
 }
 

@@ -19,6 +19,8 @@ struct Chart {
     title: &'static str,
     /// A minute whose value is not finite is left out.
     get_value: fn(&HistoryPoint) -> f64,
+    /// Replaces the current minute's value as the chart's figure.
+    get_present_value: Option<fn(&SiteStatus) -> f64>,
     unit: &'static str,
     /// Drawn as a line. The axis of such a chart leaves out the highest tenth of the values.
     limit: Option<f64>,
@@ -28,18 +30,21 @@ const CHARTS: [Chart; 6] = [
     Chart {
         title: "Throughput",
         get_value: |point| 8.0 * point.delivered_bytes_per_second,
+        get_present_value: None,
         unit: "bps",
         limit: None,
     },
     Chart {
         title: "Responses",
         get_value: |point| point.responses_per_second,
+        get_present_value: None,
         unit: "/s",
         limit: None,
     },
     Chart {
         title: "Refusals",
         get_value: |point| point.refusals_per_second,
+        get_present_value: None,
         unit: "/s",
         limit: None,
     },
@@ -49,18 +54,25 @@ const CHARTS: [Chart; 6] = [
             ..MIN_SIGNIFICANT_RATE => f64::NAN,
             rate => 100.0 * point.origin_sent_bytes_per_second / rate,
         },
+        get_present_value: None,
         unit: "%",
         limit: Some(100.0 * ORIGIN_SHARE_LIMIT),
     },
     Chart {
         title: "Cut responses",
         get_value: |point| 100.0 * (point.cut_responses_per_second / point.responses_per_second),
+        get_present_value: None,
         unit: "%",
         limit: None,
     },
     Chart {
         title: "Edges up",
         get_value: |point| point.up_edge_count.round(),
+        get_present_value: Some(|status| {
+            status
+                .count_up_edges()
+                .map_or(f64::NAN, |count| count as f64)
+        }),
         unit: "",
         limit: None,
     },
@@ -106,12 +118,12 @@ pub fn render_charts(status: &SiteStatus) -> Markup {
     let unix_time = status.time.duration_since(UNIX_EPOCH).unwrap_or_default();
     let end_minute = (unix_time.as_secs() / MINUTE_SECONDS).max(WIDTH);
     html! {
-        div.charts { @for chart in &CHARTS { (render_chart(chart, &status.history, end_minute - WIDTH)) } }
+        div.charts { @for chart in &CHARTS { (render_chart(chart, status, end_minute - WIDTH)) } }
     }
 }
 
-fn render_chart(chart: &Chart, history: &[HistoryPoint], start_minute: u64) -> Markup {
-    let points: Vec<_> = (history.iter())
+fn render_chart(chart: &Chart, status: &SiteStatus, start_minute: u64) -> Markup {
+    let points: Vec<_> = (status.history.iter())
         .filter_map(|point| {
             let x = (point.unix_time / MINUTE_SECONDS).checked_sub(start_minute)?;
             Some((x, (chart.get_value)(point))).filter(|(_, value)| x <= WIDTH && value.is_finite())
@@ -136,12 +148,18 @@ fn render_chart(chart: &Chart, history: &[HistoryPoint], start_minute: u64) -> M
     }
     let ticks = (0..=WIDTH).filter(|x| (start_minute + x).is_multiple_of(MINUTES_PER_TICK));
     // The current minute has no sample during its first second.
-    let last_value = points.last().filter(|(x, _)| *x + 1 >= WIDTH);
+    let last_minute = (status.history.last()).map(|point| point.unix_time / MINUTE_SECONDS);
+    let last_value =
+        (points.last()).filter(|(x, _)| *x + 1 >= WIDTH && last_minute == Some(start_minute + x));
+    let figure = match chart.get_present_value {
+        Some(get_value) => Some(get_value(status)).filter(|value| value.is_finite()),
+        None => last_value.map(|(_, value)| *value),
+    };
     html! {
         figure {
             figcaption {
                 (chart.title) small { (peak_text) }
-                b { (last_value.map_or("-".into(), |(_, value)| chart.format_value(*value))) }
+                b { (figure.map_or("-".into(), |value| chart.format_value(value))) }
             }
             div.y-axis { @for fraction in [1.0, 0.5, 0.0] { span { (chart.format_value(fraction * maximum)) } } }
             svg viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } preserveAspectRatio="none" role="img"

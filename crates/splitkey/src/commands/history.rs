@@ -55,6 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             let prefix = provenance.and_then(|provenance| provenance.prefix.as_ref());
             let mut object = serde_json::json!(summary);
             object["generation"] = get_number(summary.generation).into();
+            object["first_number"] = summary.generation.into();
             object["author"] = get_author(summary.generation).into();
             object["prefix"] = prefix.map(ToString::to_string).into();
             let retained_prefix = retained_prefixes.get(&summary.generation).cloned();
@@ -73,7 +74,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         writeln!(
             output,
             "{:>10}  {}  {:>8}  {:>9}  {:>10}  {:16}  {}{}",
-            get_number(summary.generation),
+            summary.generation,
             format_unix_time(summary.published_at),
             summary.change_count,
             summary.totals.file_count,
@@ -81,6 +82,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             get_author(summary.generation).unwrap_or("-"),
             retained_prefix.map_or_else(String::new, |prefix| format!("[only {prefix}] ")),
             sanitize_description(&summary.description),
+        )?;
+    }
+    if let Some(newest) = newest_generation.filter(|newest| *newest < current_number) {
+        writeln!(
+            output,
+            "{current_number:>10}  (no change since generation {newest})"
         )?;
     }
     let thinned = thinned_before.iter();
