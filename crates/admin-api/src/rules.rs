@@ -143,9 +143,29 @@ impl Rules {
         self.0.len()
     }
 
-    /// Returns the first rule whose conditions all hold. `path` is a normalized catalog path.
+    /// Returns the rule that decides for the normalized catalog path `path`: the first whose conditions
+    /// all hold. A stricter rule with `paths` that decides for one of `symlink_steps` applies instead.
     #[inline]
-    pub fn find_rule(&self, client: IpAddr, user_agent: &[u8], path: &[u8]) -> Option<&Rule> {
+    pub fn find_rule(
+        &self,
+        client: IpAddr,
+        user_agent: &[u8],
+        path: &[u8],
+        symlink_steps: &[Vec<u8>],
+    ) -> Option<&Rule> {
+        let own_rule = self.find_first_rule(client, user_agent, path);
+        let own_strictness = own_rule.map_or(0, Rule::get_strictness);
+        let is_stricter =
+            |rule: &&Rule| rule.paths.is_some() && rule.get_strictness() > own_strictness;
+        (symlink_steps.iter())
+            .filter_map(|step| self.find_first_rule(client, user_agent, step))
+            .filter(is_stricter)
+            .max_by_key(|rule| rule.get_strictness())
+            .or(own_rule)
+    }
+
+    #[inline]
+    fn find_first_rule(&self, client: IpAddr, user_agent: &[u8], path: &[u8]) -> Option<&Rule> {
         let contains_path =
             |prefix: &String| matches!(path.strip_prefix(prefix.as_bytes()), Some([] | [b'/', ..]));
         self.0.iter().find(|rule| {
@@ -160,6 +180,15 @@ impl Rules {
 }
 
 impl Rule {
+    /// Of two limits, one with `paths` is the stricter.
+    fn get_strictness(&self) -> u8 {
+        match self.action {
+            Action::Allow => 0,
+            Action::Limit(_) => 1 + u8::from(self.paths.is_some()),
+            Action::Deny => 3,
+        }
+    }
+
     fn from_table(table: RuleTable) -> anyhow::Result<Self> {
         validate_name(&table.name)?;
         for (key, values) in [
@@ -278,7 +307,12 @@ mod tests {
             ("192.0.3.7", "Bot/1", "/isolinux", "rest"),
             ("192.0.3.7", "curl", "/iso/", "rest"),
         ] {
-            let rule = rules.find_rule(client.parse().unwrap(), agent.as_bytes(), path.as_bytes());
+            let rule = rules.find_rule(
+                client.parse().unwrap(),
+                agent.as_bytes(),
+                path.as_bytes(),
+                &[],
+            );
             assert_eq!(&*rule.unwrap().name, expected, "{client} {agent} {path}");
         }
     }
@@ -316,6 +350,33 @@ mod tests {
                 .err()
                 .unwrap();
             assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+    }
+
+    #[test]
+    fn symlink_takes_the_strictest_rule_of_its_steps_and_no_exemption() {
+        let rules = Rules::parse(
+            r#"rule = [
+                { name = "readme", action = "allow", paths = ["/secret/README"] },
+                { name = "images", action = "limit", bytes_per_second = "1MB", paths = ["/images"] },
+                { name = "secret", action = "deny", paths = ["/secret"] },
+                { name = "public", action = "allow", paths = ["/public"] },
+                { name = "rest", action = "deny" },
+            ]"#,
+        )
+        .unwrap();
+        for (path, steps, expected_name) in [
+            ("/public/a", ["/public/a", "/secret/a"], "secret"),
+            ("/public/a", ["/images/a", "/secret/a"], "secret"),
+            ("/public/a", ["/public/a", "/images/a"], "images"),
+            ("/public/a", ["/public/a", "/secret/README"], "public"),
+            ("/public/a", ["/public/a", "/pool/a"], "public"),
+            ("/secret/a", ["/secret/a", "/images/a"], "secret"),
+            ("/images/a", ["/images/a", "/secret/a"], "secret"),
+        ] {
+            let steps = steps.map(Vec::from);
+            let rule = rules.find_rule([127, 0, 0, 1].into(), b"", path.as_bytes(), &steps);
+            assert_eq!(&*rule.unwrap().name, expected_name, "{path} by {steps:?}");
         }
     }
 }

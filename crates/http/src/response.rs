@@ -58,6 +58,8 @@ pub struct Response {
     /// The normalized path below the host's root, with the name of the index file if that is served. It is
     /// empty if the request named none.
     pub catalog_path: Vec<u8>,
+    /// The symlinks that `catalog_path` follows, and their target. Set only if the site has rules for clients.
+    pub symlink_steps: Vec<Vec<u8>>,
     /// The client's capabilities, with the overrides of the settings.
     pub(super) client: Capabilities,
     pub(super) cache_control: Cow<'static, str>,
@@ -89,6 +91,7 @@ impl Response {
             is_affected_by_open_change: false,
             needs_manifest_type: false,
             catalog_path: Vec::new(),
+            symlink_steps: Vec::new(),
             client: Capabilities::empty(),
             cache_control: REVALIDATE_CACHE_CONTROL.into(),
             is_private: false,

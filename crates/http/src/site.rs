@@ -149,6 +149,9 @@ impl Site {
                 root => join_path(root, &selection.target.path).into_owned(),
             };
         }
+        if !state.get_client_rules().is_empty() {
+            response.symlink_steps = state.list_symlink_steps(&response.catalog_path);
+        }
         response
     }
 

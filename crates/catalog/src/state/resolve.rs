@@ -7,7 +7,10 @@
 //! [`FileDate`](super::tree::FileDate) for a file's own path, and [`symlink_dates`](super::symlink_dates) for a path
 //! through a symlink that has a history.
 
-use std::{cell::Cell, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+};
 
 use smallvec::SmallVec;
 use splitkey_store::BlobRef;
@@ -261,6 +264,23 @@ impl<'a> Walk<'a> {
             Some(detour) => self.site.get_detour_date(detour, file),
         };
         date.max(self.site.get_min_file_date())
+    }
+}
+
+impl super::CatalogState {
+    /// Returns each symlink that the request path `path` follows and the path at which it ends, all without
+    /// symlinks and with a leading slash. Returns none if it follows no symlink.
+    pub fn list_symlink_steps(&self, path: &[u8]) -> Vec<Vec<u8>> {
+        let steps = RefCell::new(Vec::new());
+        let visit = |dependency: Dependency| {
+            if let Dependency::Subtree(step) = dependency {
+                steps.borrow_mut().push([b"/", step].concat());
+            }
+        };
+        (self.site).visit_dependencies(path, MAX_REQUEST_STEP_COUNT, &visit);
+        Some(steps.take())
+            .filter(|steps| steps.len() > 1)
+            .unwrap_or_default()
     }
 }
 

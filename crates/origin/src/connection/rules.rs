@@ -53,6 +53,7 @@ impl Established {
             self.client_address,
             user_agent,
             &content.path,
+            &response.symlink_steps,
         ) else {
             return;
         };
