@@ -58,7 +58,7 @@ A proxy that changes no field cannot be told from urllib ([B110](bugs/b110-trans
 A resumption starts at the length of a copy, so `bytes=0-N` and `bytes=-N` are none (B100). But a downloader of segments retries its first one
 with `bytes=0-N`, after it may have got the others of an earlier version. So known downloaders stay guarded, and others get at most 32 KiB of the start and 1 MiB in all.
 The first limit was 1 MiB for the start too, which is [the usual slice of a cache](bugs/w100-slice-cache-cuts-file.md).
-An unknown program that splits a file into segments of at most 32 KiB, and retries only its first across the URL's first change, can join versions ([W102](bugs/w102-end-read-joins-versions.md)).
+An unknown program that splits a file into segments of at most 32 KiB, and retries only its first across the URL's first change, can join versions, so the exemption now needs a capability ([W102](bugs/w102-end-read-joins-versions.md)).
 A range inside a file stays guarded, since it is a segment as often as a read.
 
 ## Emacs

@@ -5,5 +5,5 @@
   copy `gzip, deflate, br, zstd` from browsers, also on urllib3 1, which accepts a short body. Release 0.4.0 sent chunks.
 - **Fix:** only `gzip, deflate, zstd`, which no browser sends, and only from requests 2.30 on, the first that supports urllib3 2.
 - **Cost:** requests with both brotli and zstd gets no `Content-Length`, as in 0.4.0.
-- **Not covered:** a program on such a requests and urllib3 1 that sets exactly that value and no `User-Agent`.
+- **Not covered:** a program that sets exactly that value, which became [W611](w611-requests-with-zstd-accepts-prefix.md).
 - **Test:** `tests/regressions/clients/test_requests_with_browser_encodings_accepts_prefix.py`.

@@ -23,3 +23,16 @@ apt, dnf and zypper notice the cut and keep their old data, but can treat a fail
 before the handshake has the same effect, and no origin sees that request, so no response can change their exit code.
 
 PHP, Perl, wget2 and urllib over HTTP/1.0 give the same wrong result against nginx 1.22.
+
+## A second attempt for Ruby
+
+A redirect to a URL that works only once does repair `URI.open`: its retry gets another redirect, which discards the prefix.
+`experiments/single-use-urls/measure.py` tried that on Ruby 3.1.2:
+
+| Client | No cut | One cut |
+|---|---|---|
+| `URI.open` | The file | The file |
+| `Net::HTTP.get` | **Exit 0 with an empty body** | **Exit 0 with an empty body** |
+
+Both send the same bytes, and `Net::HTTP.get` follows no redirect. So the origin would turn a wrong file after a cut into a wrong file
+for the other client at every request. Each URL would also be valid only at the origin that issued it, or cost a write to the log.

@@ -67,6 +67,9 @@ bitflags::bitflags! {
         const FAILS_AT_EARLY_EOF = 1 << 27;
         /// It repeats a request whose response is cut only at another mirror.
         const FAILS_AFTER_CUT = 1 << 28;
+
+        /// It joins a file's header or trailer with no other range, or verifies the result.
+        const READS_FILE_ENDS = 1 << 29;
     }
 }
 
@@ -77,6 +80,7 @@ impl Capabilities {
         .union(Self::SAVES_ETAG_EARLY)
         .union(Self::VERIFIES_RANGES)
         .union(Self::RESUMES_WITHOUT_CHECKSUM)
+        .union(Self::READS_FILE_ENDS)
         .union(Self::DOWNLOADS_SEGMENTS)
         .union(Self::RELIES_ON_ACCEPT_RANGES)
         .union(Self::NEEDS_404_REFUSAL)

@@ -36,12 +36,6 @@ pub(super) fn recognize_framing(fields: &Fields, parser: Parser) -> Capabilities
 fn checks_length(fields: &Fields, parser: Parser) -> bool {
     match parser {
         Parser::Strict => true,
-        // Only release 2 of urllib3 offers zstd, and requests supports it from 2.30 on. The value with `br`
-        // proves nothing, because programs copy it from browsers.
-        Parser::Requests => {
-            fields.get_value(AcceptEncoding) == b"gzip, deflate, zstd"
-                && parse_version(fields.get_value(UserAgent)) >= Some((2, 30))
-        }
         Parser::Pip => is_recent_pip_download(fields),
         _ => false,
     }

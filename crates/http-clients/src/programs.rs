@@ -97,6 +97,8 @@ static PROGRAMS: &[Program] = &[
     define_program("lftp/",            Parser::Unknown,  LFTP),
     define_program("rclone/",          Parser::Borrowed, C::DOWNLOADS_SEGMENTS),
     define_program("Microsoft BITS/",  Parser::Borrowed, C::DOWNLOADS_SEGMENTS),
+    // freshclam
+    define_program("ClamAV/",          Parser::Unknown,  C::READS_FILE_ENDS),
     define_program("pip/",             Parser::Pip,      C::RELIES_ON_ACCEPT_RANGES),
     define_program("uv/",              Parser::Unknown,  C::RELIES_ON_ACCEPT_RANGES),
     define_program("conda/",           Parser::Strict,   NONE),

@@ -32,23 +32,21 @@ pub fn recognize_client(headers: &[Header], is_http_1_0: bool) -> Capabilities {
         }
         None => {}
     }
+    if fields.get_value(IfNoneMatch) == EMPTY_ETAG {
+        capabilities |= Capabilities::SAVES_ETAG_EARLY;
+    }
     // HTTP/1.0 has neither chunks nor trailers.
     if is_http_1_0 {
         return capabilities;
     }
     let parser = program.map_or(Parser::Unknown, |program| program.get_parser(user_agent));
     capabilities |= recognize_framing(&fields, parser);
-    if !fields.contains(Intermediary) {
-        if fields.get_value(IfNoneMatch) == EMPTY_ETAG {
-            capabilities |= Capabilities::SAVES_ETAG_EARLY;
+    if !fields.contains(Intermediary) && fields.has_wget_order() {
+        // Another client that asked for a range could take `Content-Range` for its answer.
+        if !fields.contains(Range) || capabilities.contains(WGET) {
+            capabilities |= Capabilities::NEEDS_CONTENT_RANGE;
         }
-        if fields.has_wget_order() {
-            // Another client that asked for a range could take `Content-Range` for its answer.
-            if !fields.contains(Range) || capabilities.contains(WGET) {
-                capabilities |= Capabilities::NEEDS_CONTENT_RANGE;
-            }
-            capabilities |= Capabilities::LOSES_OFFSET_AT_REDIRECT;
-        }
+        capabilities |= Capabilities::LOSES_OFFSET_AT_REDIRECT;
     }
     capabilities
 }
@@ -98,7 +96,7 @@ fn has_wget_values(fields: &Fields) -> bool {
 
 fn recognize_route(fields: &Fields) -> Capabilities {
     if fields.contains(Intermediary) {
-        return Capabilities::IS_SHARED_CACHE;
+        return Capabilities::IS_SHARED_CACHE | Capabilities::LOSES_TRAILERS;
     }
     // curl puts `Host` first, and `splitkey proxy` removes `Connection`. squid does neither.
     if fields.contains(Connection) && !fields.starts_with_host() {

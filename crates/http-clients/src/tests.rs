@@ -42,6 +42,7 @@ fn libraries_that_ignore_truncation_get_chunks() {
             &format_pip_fields("26.1 {}", "gzip"),
             &PIP.replace("pip/23.2", "python-requests/2.32"),
             &format_pip_fields("", "gzip, deflate, zstd").replace("pip/", "python-requests/2.28"),
+            &format_pip_fields("", "gzip, deflate, zstd").replace("pip/", "python-requests/2.32"),
             &format_pip_fields("", "gzip, deflate, br, zstd")
                 .replace("pip/", "python-requests/2.32"),
             "Accept-Encoding: identity|Host: h|User-Agent: Python-urllib/3.11|Via: 1.1 a|Connection: close",
@@ -78,7 +79,6 @@ fn other_clients_get_the_length() {
             "",
             &format_pip_fields("26.1 {}", "identity"),
             &format_pip_fields("27.0.1 {}", "identity"),
-            &format_pip_fields("", "gzip, deflate, zstd").replace("pip/", "python-requests/2.32"),
             "Host: h|User-Agent: go|Accept-Encoding: gzip",
             "Host: h|Accept-Encoding: identity|via: 1.1 cache",
             "Host: h|User-Agent: Wget|Accept: */*|Accept-Encoding: identity|Connection: Keep-Alive",

@@ -136,7 +136,7 @@ pub(super) fn find_hazard(
             && !(is_open_ended && client.contains(Capabilities::RESUMES_WITHOUT_CHECKSUM)));
     if is_verified
         || (is_whole_file_or_probe && !client.contains(Capabilities::PROBES_WITH_RANGE))
-        || is_end_read(request, client, ranges)
+        || (client.contains(Capabilities::READS_FILE_ENDS) && is_end_read(request, client, ranges))
     {
         None
     } else if client.contains(Capabilities::LEAVES_GAPS) && !is_open_ended {

@@ -11,7 +11,7 @@ from regressions.support.cluster import MIB, create_content
 from regressions.support.http_client import get_response
 
 
-@pytest.mark.bug("W102", xfail=True)
+@pytest.mark.bug("W102")
 def test_header_read_joins_versions(cluster):
     content = create_content(1, MIB)
     cluster.publish_files({"table": content})

@@ -17,7 +17,7 @@ from regressions.support.programs import run_nginx
 
 
 @pytest.mark.bug("W100")
-@pytest.mark.bug("W102", "--short", xfail=True)
+@pytest.mark.bug("W102", "--short")
 def test_slice_cache_cuts_replaced_file(cluster):
     content = create_content(2, 3 * MIB)
     if not IS_CONTROL:

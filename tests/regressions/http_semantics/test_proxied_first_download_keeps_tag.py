@@ -14,7 +14,7 @@ from regressions.support.programs import run_program, run_squid
 from regressions.support.tcp_proxies import TruncatingProxy
 
 
-@pytest.mark.bug("W74", xfail=True, strict=False)
+@pytest.mark.bug("W74")
 def test_proxied_first_download_keeps_tag():
     CONTENT = create_content(0, 900_000)
 

@@ -125,9 +125,9 @@ impl<'a> Model<'a> {
             return response.status == 404;
         };
         let mut expected_status = evaluate_condition(request, &file.hash, response);
-        // Release 0.4.0 guards a header read like any other range.
+        // Release 0.5.0 serves a header read to any client.
         let is_exempt =
-            is_header_read(request) && !(self.has_previous_release && response.status == 412);
+            self.has_previous_release && is_header_read(request) && response.status != 412;
         if expected_status == 206 && request.condition.is_none() && !is_exempt {
             let mut earlier_files = self.changes[request.path.as_str()].range(..=generation);
             if earlier_files
@@ -202,8 +202,8 @@ pub fn get_last_modified(request: &Request, response: &Response) -> Option<u64> 
         })
 }
 
-/// Whether `request` reads at most the first 32 KiB of a file, which the resume guard allows. The
-/// workload sends no suffix range, and at most 8 ranges.
+/// Whether `request` reads at most the first 32 KiB of a file. The workload
+/// sends no suffix range, and at most 8 ranges.
 fn is_header_read(request: &Request) -> bool {
     (request.ranges.iter()).all(|range| range.start == 0 && range.end <= 32 << 10)
 }

@@ -336,7 +336,7 @@ fn multipart_and_unsatisfiable_ranges_are_checked() {
 }
 
 #[test]
-fn resume_guard_refuses_every_range_but_one_from_the_start() {
+fn resume_guard_refuses_every_range() {
     let create_range_read = |start: u64, status| {
         [create_edited_read(250, 2, |exchange, response| {
             exchange.request.ranges.push(start..start + 10);
@@ -345,8 +345,8 @@ fn resume_guard_refuses_every_range_but_one_from_the_start() {
             response.received_bytes = 10;
         })]
     };
-    assert_violations(create_range_read(0, 206), &[]);
-    assert_violations(create_range_read(0, 412), &[Integrity]);
+    assert_violations(create_range_read(0, 206), &[Integrity]);
+    assert_violations(create_range_read(0, 412), &[]);
     assert_violations(create_range_read(1, 206), &[Integrity]);
     assert_violations(create_range_read(1, 412), &[]);
     let create_mixed_read = |start, status| {

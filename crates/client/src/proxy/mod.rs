@@ -131,11 +131,12 @@ async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &P
         let has_etag_trailer = needs_etag_trailer(&head)
             && head.version == Version::HTTP_11
             && head.headers.contains_key(header::TE);
+        let has_empty_tag = has_empty_tag(&head);
         let request = create_site_request(&head, options, &mut user_agent.lock());
         let response = handle_request(request, started, &pipeline);
         async move {
-            Ok::<_, Infallible>(match has_etag_trailer {
-                true => move_etag_to_trailer(response.await),
+            Ok::<_, Infallible>(match has_empty_tag {
+                true => defer_etag(response.await, has_etag_trailer),
                 false => response.await,
             })
         }
@@ -155,20 +156,24 @@ async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &P
     }
 }
 
-/// Whether this is `curl --etag-compare` without a saved tag, and without an intermediary that may drop a trailer.
-fn needs_etag_trailer(head: &Parts) -> bool {
+/// Whether this is `curl --etag-compare` without a saved tag.
+fn has_empty_tag(head: &Parts) -> bool {
     head.method == Method::GET
         && (head.headers.get(header::IF_NONE_MATCH)).is_some_and(|value| value == EMPTY_ETAG)
-        && !(head.headers.keys()).any(|name| is_intermediary_field(name.as_str()))
+}
+
+/// Also requires that no intermediary may drop the trailer.
+fn needs_etag_trailer(head: &Parts) -> bool {
+    has_empty_tag(head) && !(head.headers.keys()).any(|name| is_intermediary_field(name.as_str()))
 }
 
 /// curl saves the tag as soon as it arrives, so a truncated response must not have it.
-fn move_etag_to_trailer(mut response: Response) -> Response {
+fn defer_etag(mut response: Response, has_trailer: bool) -> Response {
     if !response.status().is_success() {
         return response;
     }
     let headers = response.headers_mut();
-    let Some(etag) = headers.remove(header::ETAG) else {
+    let Some(etag) = headers.remove(header::ETAG).filter(|_| has_trailer) else {
         return response;
     };
     headers.remove(header::CONTENT_LENGTH);

@@ -284,6 +284,8 @@ impl Selection<'_> {
     ) -> Option<Box<str>> {
         let OverflowTarget { url, rest_length } = self.rules.overflow_target?;
         let is_redirectable = self.request.method == "GET"
+            && self.request.if_match.is_empty()
+            && self.request.if_unmodified_since.is_none()
             && !response.needs_manifest_type
             && representation.content_encoding.is_none()
             && !(representation.has_redirect_history && self.request.range.is_some())

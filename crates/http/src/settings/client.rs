@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
+use splitkey_catalog::state::FormatVersion;
 
 use crate::{Capabilities, Request};
 
@@ -66,6 +67,14 @@ impl TryFrom<ClientTable> for ClientOverride {
 }
 
 impl ClientOverride {
+    /// Returns the first catalog format whose origins can all parse this table.
+    pub fn get_required_format(&self) -> FormatVersion {
+        match (self.added | self.removed).contains(Capabilities::READS_FILE_ENDS) {
+            true => FormatVersion::EIGHTH,
+            false => FormatVersion::SEVENTH,
+        }
+    }
+
     pub fn apply(&self, request: &Request, client: Capabilities) -> Capabilities {
         match request.has_user_agent(&self.agent_prefix) {
             true => client.union(self.added).difference(self.removed),

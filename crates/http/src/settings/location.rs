@@ -224,7 +224,9 @@ impl Location {
         };
         if self.overflow_redirect.is_some() || self.oci_manifests.is_some() || self.client.is_some()
         {
-            FormatVersion::SEVENTH
+            (self.client.iter().flatten())
+                .map(ClientOverride::get_required_format)
+                .fold(FormatVersion::SEVENTH, Ord::max)
         } else if self.pattern.is_some()
             || matches!(self.index, Some(Index::Name(_) | Index::Names(_)))
             || self.headers.keys().any(is_content_field)

@@ -13,23 +13,25 @@ fn format_date_condition(reply: &Reply) -> String {
 }
 
 #[test]
-fn ranges_at_the_ends_of_a_replaced_file_are_served() {
+fn ranges_at_the_ends_of_a_replaced_file_are_served_to_known_readers() {
     let mut state = create_state();
     publish(&mut state, &["replaced"], &vec![0; 3 << 20]);
     let mut site = Site::new(&HttpConfig::default()).unwrap();
     for (range, user_agent, expected_status) in [
-        ("0-1023", "curl/8", 206),
-        ("0-32767", "curl/8", 206),
-        ("-1048576", "curl/8", 206),
-        ("-22", "curl/8", 206),
-        ("0-3,-8", "curl/8", 206),
-        ("0-32768", "curl/8", 412),
-        ("-8,0-32768", "curl/8", 412),
-        ("0-0,-1048576", "curl/8", 412),
-        ("-1048577", "curl/8", 412),
-        ("0-3,10-20", "curl/8", 412),
-        ("3145700-", "curl/8", 412),
-        ("-0", "curl/8", 412),
+        ("0-1023", "ClamAV/1", 206),
+        ("0-32767", "ClamAV/1", 206),
+        ("-1048576", "ClamAV/1", 206),
+        ("-22", "ClamAV/1", 206),
+        ("0-3,-8", "ClamAV/1", 206),
+        ("0-32768", "ClamAV/1", 412),
+        ("-8,0-32768", "ClamAV/1", 412),
+        ("0-0,-1048576", "ClamAV/1", 412),
+        ("-1048577", "ClamAV/1", 412),
+        ("0-3,10-20", "ClamAV/1", 412),
+        ("3145700-", "ClamAV/1", 412),
+        ("-0", "ClamAV/1", 412),
+        ("0-1023", "curl/8", 412),
+        ("-22", "curl/8", 412),
         ("0-1023", "rclone/v1.60", 412),
         ("0-1023", "Axel/2.17", 412),
         ("0-1023", "lftp/4.9", 412),

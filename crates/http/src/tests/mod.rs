@@ -227,8 +227,9 @@ fn conditions_and_the_resume_guard_select_the_status() {
         ("If-Match: W/ETAG", 412),
         ("If-Unmodified-Since: LATER", 412),
         ("Range: bytes=5-", 412),
-        ("Range: bytes=0-4", 206),
-        ("Range: bytes=-5", 206),
+        ("Range: bytes=0-4", 412),
+        ("Range: bytes=-5", 412),
+        ("Range: bytes=0-4|User-Agent: ClamAV/1", 206),
         ("Range: bytes=1-4", 412),
         ("Range: bytes=15-19", 412),
         ("Range: bytes=0-4|User-Agent: rclone/v1.60", 412),
@@ -471,15 +472,15 @@ fn etag_follows_a_file_only_for_an_empty_tag() {
                 .ends_with(&format!("\r\n0\r\nETag: {etag}\r\n\r\n"))
         );
     }
-    for (target, fields) in [
-        ("/file", &[CONDITION, "Via: 1.1 cache"][..]),
-        ("/file", &["If-None-Match: \"other\""]),
-        ("/pool/", &[CONDITION, "Via: 1.1 cache"]),
-    ] {
-        assert!(
-            get(target, fields).get_field("ETag").is_some(),
-            "{fields:?}"
-        );
+    assert!(
+        get("/file", &["If-None-Match: \"other\""])
+            .get_field("ETag")
+            .is_some()
+    );
+    for target in ["/file", "/pool/"] {
+        let reply = get(target, &[CONDITION, "Via: 1.1 cache"]);
+        assert_eq!(reply.get_field("ETag"), None);
+        assert!(reply.get_field("Content-Length").is_some());
     }
 }
 
@@ -656,9 +657,9 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
 
     #[test]
-    fn replaced_file_is_served_only_from_its_ends_without_a_validator(specifiers in "([0-9]{0,2}-[0-9]{0,2} ?,?){1,3}") {
+    fn replaced_file_is_served_without_a_validator_only_to_readers_of_its_ends(specifiers in "([0-9]{0,2}-[0-9]{0,2} ?,?){1,3}") {
         let field = format!("Range: bytes={specifiers}");
-        let reply = get("/replaced", &[&field]);
+        let reply = get("/replaced", &[&field, "User-Agent: ClamAV/1.4.3"]);
         let has_only_end_ranges = specifiers.split(',').map(str::trim).all(|specifier| {
             specifier.is_empty() || specifier.starts_with('-') || (specifier.starts_with("0-") && specifier != "0-")
         });
@@ -674,6 +675,7 @@ proptest! {
         } else {
             prop_assert!(is_protected(&reply));
         }
+        prop_assert!(is_protected(&get("/replaced", &[&field])));
         prop_assert!(is_protected(&get("/replaced", &[&field, "User-Agent: rclone/v1.60"])));
     }
 }
