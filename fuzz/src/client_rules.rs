@@ -12,7 +12,7 @@ pub fn check_input(input: &[u8]) {
     if let Ok(rules) = Rules::parse(&String::from_utf8_lossy(input)) {
         let has_rule = |path| {
             rules
-                .find_rule([192, 0, 2, 7].into(), b"bot", path)
+                .find_rule([192, 0, 2, 7].into(), b"bot", path, &[])
                 .is_some()
         };
         assert!(!has_rule(b"/iso") || has_rule(b"/iso/a"));
