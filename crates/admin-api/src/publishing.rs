@@ -85,6 +85,14 @@ pub struct CopyCheck {
     pub blobs_to_upload: Vec<BlobRef>,
 }
 
+/// Like [`CopyCheck`], with the files that a publish may rely on only if it does nothing but withdraw paths.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct StrictCopyCheck {
+    pub blobs_to_upload: Vec<BlobRef>,
+    /// Only a voter that has not answered could complete their majority, and the others cannot store them.
+    pub unproved_blobs: Vec<BlobRef>,
+}
+
 /// Every `count`-th segment of `blob`, from segment `index`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Stripe {
@@ -188,6 +196,8 @@ define_requests! {
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
     /// Counts the copies of the files at `paths`, or directly in them. Release 0.4.0 lacks it.
     "copies": CheckCopies { generation: u64, paths: Vec<CatalogPath> } -> CopyCheck;
+    /// Like [`CheckCopies`], which counts the copies of silent voters. Release 0.5.0 lacks it.
+    "strict-copies": CheckCopiesStrictly { generation: u64, paths: Vec<CatalogPath> } -> StrictCopyCheck;
     /// Like [`CheckCopies`], for the retained blobs that this origin lacks. Adds the unconfirmed ones.
     "lost": GetLostBlobs {} -> Vec<BlobRef>;
     /// Waits until every responsive origin has stored the blobs of an open publication, or has failed to.

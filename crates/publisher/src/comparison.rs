@@ -24,6 +24,8 @@ pub struct Comparison {
     pub directories: Vec<SourceDirectory>,
     /// Published files of `directories` that are short of copies.
     pub(super) blobs_to_upload: HashSet<BlobRef>,
+    /// Published files of `directories` whose majority of copies would need a silent voter.
+    pub(super) unproved_blobs: HashSet<BlobRef>,
     pub takedowns: BTreeSet<BlobRef>,
 }
 
@@ -33,6 +35,7 @@ struct Comparer<'a> {
     hasher: &'a mut Hasher,
     checks_copies: bool,
     blobs_to_upload: HashSet<BlobRef>,
+    unproved_blobs: HashSet<BlobRef>,
     takedowns: BTreeSet<BlobRef>,
 }
 
@@ -51,6 +54,7 @@ impl Planner<'_> {
             hasher,
             checks_copies,
             blobs_to_upload: HashSet::new(),
+            unproved_blobs: HashSet::new(),
             takedowns: self.list_takedowns().await?,
         };
         let result = comparer.compare_root().await;
@@ -60,6 +64,7 @@ impl Planner<'_> {
         Ok(Comparison {
             directories,
             blobs_to_upload: comparer.blobs_to_upload,
+            unproved_blobs: comparer.unproved_blobs,
             takedowns: comparer.takedowns,
         })
     }
@@ -132,12 +137,13 @@ impl Comparer<'_> {
         let check_copies = async {
             match self.checks_copies {
                 true => planner.check_copies(batch, is_partial).await,
-                false => Ok(Vec::new()),
+                false => Ok(Default::default()),
             }
         };
-        let (blobs, differences) =
+        let (check, differences) =
             tokio::try_join!(check_copies, find_differences(planner, batch, is_partial))?;
-        self.blobs_to_upload.extend(blobs);
+        self.blobs_to_upload.extend(check.blobs_to_upload);
+        self.unproved_blobs.extend(check.unproved_blobs);
         for (directory, difference) in batch.iter_mut().zip(differences) {
             directory.difference = difference;
         }
@@ -149,8 +155,11 @@ impl Comparer<'_> {
         directory.difference != Difference::None
             || directory.is_mount_point
             || !directory.skipped_children.is_empty()
-            || blobs
-                .any(|blob| self.blobs_to_upload.contains(blob) || self.takedowns.contains(blob))
+            || blobs.any(|blob| {
+                self.blobs_to_upload.contains(blob)
+                    || self.unproved_blobs.contains(blob)
+                    || self.takedowns.contains(blob)
+            })
     }
 
     /// Replaces each subtree without a needed directory by its root's summary. `directories` lists

@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 
 use futures::StreamExt;
+use splitkey_admin_api::format::format_count;
 use splitkey_admin_api::publishing::{
-    BATCH_LENGTH, CheckCopies, CopyCheck, GetLostBlobs, GetTakedowns,
+    BATCH_LENGTH, CheckCopies, CheckCopiesStrictly, GetLostBlobs, GetTakedowns, StrictCopyCheck,
 };
-use splitkey_catalog::state::Content;
+use splitkey_catalog::state::{CatalogPath, Change, Content};
 use splitkey_store::BlobRef;
 
 use super::{
@@ -40,9 +41,10 @@ impl Planner<'_> {
         self,
         directories: &[SourceDirectory],
         is_partial: bool,
-    ) -> Result<Vec<BlobRef>> {
+    ) -> Result<StrictCopyCheck> {
+        let mut check = StrictCopyCheck::default();
         if self.changes_every_file(directories).await? {
-            return Ok(Vec::new());
+            return Ok(check);
         }
         let mut paths = Vec::new();
         for directory in directories {
@@ -55,14 +57,12 @@ impl Planner<'_> {
                 false => paths.push(directory.catalog_path.clone()),
             }
         }
-        let requests = Vec::from_iter(paths.chunks(BATCH_LENGTH).map(|batch| {
-            self.session.call(CheckCopies {
-                generation: self.generation,
-                paths: batch.to_vec(),
-            })
-        }));
+        let requests = Vec::from_iter(
+            paths
+                .chunks(BATCH_LENGTH)
+                .map(|batch| self.check_paths(batch)),
+        );
         let mut replies = futures::stream::iter(requests).buffer_unordered(QUERY_CONCURRENCY);
-        let mut check = CopyCheck::default();
         while let Some(reply) = replies.next().await {
             if reply.as_ref().is_err_and(PublishError::is_unknown_route) {
                 // An origin of release 0.4.0 has only the losses that it has been told of.
@@ -71,13 +71,71 @@ impl Planner<'_> {
                 (check.blobs_to_upload).extend(lost.filter(|blob| !takedowns.contains(blob)));
                 break;
             }
-            check.blobs_to_upload.extend(reply?.blobs_to_upload);
+            let reply = reply?;
+            check.blobs_to_upload.extend(reply.blobs_to_upload);
+            check.unproved_blobs.extend(reply.unproved_blobs);
         }
-        Ok(check.blobs_to_upload)
+        Ok(check)
+    }
+
+    async fn check_paths(self, paths: &[CatalogPath]) -> Result<StrictCopyCheck> {
+        let (generation, session) = (self.generation, self.session);
+        let request = CheckCopiesStrictly {
+            generation,
+            paths: paths.into(),
+        };
+        match session.call(request).await {
+            // An origin of release 0.5.0 counts the copies of silent voters.
+            Err(error) if error.is_unknown_route() => {
+                let paths = paths.into();
+                let check = session.call(CheckCopies { generation, paths }).await?;
+                Ok(StrictCopyCheck {
+                    blobs_to_upload: check.blobs_to_upload,
+                    unproved_blobs: Vec::new(),
+                })
+            }
+            result => result,
+        }
     }
 }
 
 impl Plan {
+    fn only_withdraws(&self) -> bool {
+        let is_removal = |change: &Change| matches!(change, Change::Remove(_));
+        let mut entries = self.changes.iter().filter_map(Change::get_entry);
+        (self.changes.iter().any(is_removal) || !self.expiring.is_empty())
+            && entries.all(|entry| entry.content == Content::Directory)
+    }
+
+    /// Fails if a file of `directories` has one of `unproved_blobs`, unless the plan only withdraws paths.
+    pub(super) fn check_unproved_files(
+        &self,
+        unproved_blobs: &HashSet<BlobRef>,
+        directories: &[SourceDirectory],
+    ) -> Result<()> {
+        if unproved_blobs.is_empty() {
+            return Ok(());
+        }
+        let children = directories.iter().flat_map(|directory| &directory.children);
+        let blobs = children.filter_map(|child| child.content.as_blob());
+        let file_count = blobs.filter(|blob| unproved_blobs.contains(blob)).count();
+        let message = format!(
+            "no majority of the voters has shown a copy of {}: a voter does not answer, and another \
+             cannot store the content; start the former or free disk space on the latter",
+            format_count(file_count as u64, "published file")
+        );
+        match file_count {
+            0 => {}
+            _ if self.only_withdraws() => crate::print_diagnostic!("warning: {message}"),
+            _ => {
+                return Err(PublishError::InvalidRequest(format!(
+                    "nothing was changed: {message}. `splitkey remove` works meanwhile"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the files of `directories` that have one of `blobs`.
     pub(super) fn add_uploads(
         &mut self,

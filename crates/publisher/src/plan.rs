@@ -298,6 +298,7 @@ impl Planner<'_> {
         }
         removed.extend(exempt);
         plan.add_deletions(removed, absent, deletion);
+        plan.check_unproved_files(&comparison.unproved_blobs, directories)?;
         plan.add_uploads(comparison.blobs_to_upload.clone(), directories);
         Ok(plan)
     }

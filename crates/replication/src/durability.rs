@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all};
 use rustc_hash::FxHashSet;
-use splitkey_admin_api::publishing::CopyCheck;
+use splitkey_admin_api::publishing::StrictCopyCheck;
 use splitkey_catalog::{ClusterView, state::StorePhase};
 use splitkey_store::BlobRef;
 use tokio::{
@@ -54,12 +54,14 @@ impl Replicator {
 
     /// Counts the copies of `blobs`, which must be retained. Those to upload are recorded as
     /// unconfirmed before this returns, so no later check relies on what a failed upload leaves.
-    pub(super) async fn check_copies(&self, blobs: &[BlobRef]) -> Result<CopyCheck, RequestError> {
+    pub(super) async fn check_copies(
+        &self,
+        blobs: &[BlobRef],
+    ) -> Result<StrictCopyCheck, RequestError> {
         let state = self.get_applied_state();
         let phase = state.get_store_phase();
         if phase == StorePhase::Local {
-            let blobs_to_upload = self.check_local_copies(blobs).await?;
-            return Ok(CopyCheck { blobs_to_upload });
+            return self.check_local_copies(blobs).await;
         }
         if phase == StorePhase::Bucket {
             (self.check_marker_not_missing()).map_err(RequestError::from_transient)?;
@@ -75,16 +77,17 @@ impl Replicator {
                 false => local_blobs.push(blob),
             }
         }
-        blobs_to_upload.extend(self.check_local_copies(&local_blobs).await?);
-        Ok(CopyCheck { blobs_to_upload })
+        let mut check = self.check_local_copies(&local_blobs).await?;
+        check.blobs_to_upload.extend(blobs_to_upload);
+        Ok(check)
     }
 
-    /// Returns those of `blobs` that need an upload, by the copies on the origins' disks.
-    async fn check_local_copies(&self, blobs: &[BlobRef]) -> Result<Vec<BlobRef>, RequestError> {
+    /// Judges `blobs` by the copies on the origins' disks.
+    async fn check_local_copies(&self, blobs: &[BlobRef]) -> Result<StrictCopyCheck, RequestError> {
         let view = self.get_cluster_view();
         let shortages = self.find_shortages(&view, blobs).await?;
         if shortages.is_empty() {
-            return Ok(Vec::new());
+            return Ok(StrictCopyCheck::default());
         }
         let unwritable_voters = self.list_unwritable_voters(&view, &shortages).await;
         // Those attempts may have added copies, or found one corrupt.
@@ -99,20 +102,23 @@ impl Replicator {
             for blob in iter_reserved_blobs(&judged_state) {
                 unreserved.remove(&blob);
             }
-            let mut blobs_to_upload = Vec::new();
+            let mut check = StrictCopyCheck::default();
             for count in &shortages {
-                blobs_to_upload.extend(count.blobs.iter().copied().filter(|blob| {
+                let takedowns = judged_state.get_takedowns();
+                for blob in count.blobs.iter().filter(|blob| !takedowns.contains(blob)) {
                     let is_confirmed =
                         unreserved.contains(blob) && !judged_state.is_unconfirmed(blob);
-                    !judged_state.get_takedowns().contains(blob)
-                        && needs_upload(blob, count, &view, is_confirmed, &unwritable_voters)
-                }));
+                    match needs_upload(blob, count, &view, is_confirmed, &unwritable_voters) {
+                        true => check.blobs_to_upload.push(*blob),
+                        false => check.unproved_blobs.push(*blob),
+                    }
+                }
             }
-            blobs_to_upload
+            check
         });
-        let blobs_to_upload = judge_blobs.await;
-        self.record_unconfirmed(&blobs_to_upload, &state).await?;
-        Ok(blobs_to_upload)
+        let check = judge_blobs.await;
+        (self.record_unconfirmed(&check.blobs_to_upload, &state)).await?;
+        Ok(check)
     }
 
     /// Returns the counts of those of `blobs` that no majority has shown. Fails unless one has answered.

@@ -172,6 +172,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(later_generations::get_later_generations)
         .add_handler(transfers::find_missing)
         .add_handler(transfers::check_copies)
+        .add_handler(transfers::check_copies_strictly)
         .add_handler(transfers::get_lost_blobs)
         .add_handler(transfers::find_absent)
         .add_handler(transfers::check_space)

@@ -170,6 +170,7 @@ fn adds_file(changes: &[Change]) -> bool {
 }
 
 pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Reply<BeginScoped> {
+    context.replicator.adopt_bucket_if_new().await?;
     let is_renewal = (context
         .replicator
         .get_applied_state()
@@ -186,6 +187,7 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
 }
 
 pub(super) async fn begin_staged(context: Context, request: BeginStaged) -> Reply<BeginStaged> {
+    context.replicator.adopt_bucket_if_new().await?;
     context
         .wait_for_claims(request.begin.id, &context.create_staged_begin(&request)?)
         .await;

@@ -43,6 +43,7 @@ pub(super) async fn publish_small(context: Context, request: PublishSmall) -> Re
     {
         return Ok(None);
     }
+    replicator.adopt_bucket_if_new().await?;
     let begin = context.create_staged_begin(&request.staged)?;
     context
         .wait_for_claims(request.staged.begin.id, &begin)

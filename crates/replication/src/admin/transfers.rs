@@ -25,12 +25,9 @@ const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) async fn find_missing(context: Context, request: FindMissing) -> Reply<FindMissing> {
     let (replicator, mut blobs) = (&context.replicator, request.blobs);
     // A probe has no blobs, and must not depend on a majority.
-    if !blobs.is_empty() {
-        replicator.adopt_bucket_if_new().await?;
-        if replicator.writes_to_bucket() {
-            context.read_state().await?;
-            return (replicator.select_unstored(replicator.get_applied_state(), blobs)).await;
-        }
+    if !blobs.is_empty() && replicator.writes_to_bucket() {
+        context.read_state().await?;
+        return (replicator.select_unstored(replicator.get_applied_state(), blobs)).await;
     }
     let missing = replicator.find_missing(blobs.clone()).await;
     if missing.len() == blobs.len() {
@@ -50,6 +47,16 @@ pub(super) async fn find_absent(context: Context, request: FindAbsent) -> Reply<
 }
 
 pub(super) async fn check_copies(context: Context, request: CheckCopies) -> Reply<CheckCopies> {
+    let CheckCopies { generation, paths } = request;
+    let check = check_copies_strictly(context, CheckCopiesStrictly { generation, paths });
+    let blobs_to_upload = check.await?.blobs_to_upload;
+    Ok(CopyCheck { blobs_to_upload })
+}
+
+pub(super) async fn check_copies_strictly(
+    context: Context,
+    request: CheckCopiesStrictly,
+) -> Reply<CheckCopiesStrictly> {
     let permit = context
         .replicator
         .acquire_check_permit(&context.peer.name)
