@@ -5,11 +5,13 @@ use std::{io, sync::Arc};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use splitkey_link::disk_space::DiskSpace;
-use splitkey_store::BlobStore;
+use splitkey_store::{BlobStore, RemoteReader};
 use tokio::sync::Notify;
 
 /// The reserve takes at most this fraction of a small file system.
 const MAX_RESERVE_DIVISOR: u64 = 10;
+/// The cache rounds the sizes of its files up, and has writes in progress.
+const RELEASE_MARGIN: u64 = 32 << 20;
 /// Below this, a failure to write the log is taken to be a full disk.
 const FULL_DISK_SIZE: ByteSize = ByteSize::mib(1);
 
@@ -87,7 +89,19 @@ impl FreeSpace {
     }
 
     fn check_sizes(&self, size: u64, pending_size: u64) -> io::Result<()> {
-        let (available, reserve) = self.measure_space()?;
+        let (mut available, reserve) = self.measure_space()?;
+        let needed_size = (size.saturating_add(pending_size)).saturating_add(reserve.as_u64());
+        // The cache of a bucket takes all space but the reserve.
+        if let shortage @ 1.. = needed_size.saturating_sub(available.as_u64())
+            && let Some(cache) = self
+                .store
+                .get_remote_reader()
+                .and_then(RemoteReader::get_disk_cache)
+            && shortage <= cache.get_usage().used_size
+        {
+            let _ = cache.release_space(self.store.get_directory(), shortage + RELEASE_MARGIN);
+            available = self.measure_space()?.0;
+        }
         let available = ByteSize(available.as_u64().saturating_sub(pending_size));
         if size.saturating_add(reserve.as_u64()) <= available.as_u64() {
             return Ok(());

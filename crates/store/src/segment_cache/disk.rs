@@ -4,10 +4,12 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
+    os::unix::fs::MetadataExt,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -33,6 +35,8 @@ const MAX_PROOF_SIZE: u64 = 2048;
 /// Copies get all the space that owned segments leave, and at least this fraction.
 const MIN_COPY_DIVISOR: u64 = 20;
 const MAX_RESERVE_DIVISOR: u64 = 10;
+/// The blobs that have asked for space are written within this time, and then count as used.
+const RELEASE_DURATION: Duration = Duration::from_mins(10);
 /// The rest holds segments that have been read once, so that a crawl evicts nothing popular.
 const REUSED_FRACTION: f64 = 0.7;
 
@@ -76,6 +80,8 @@ pub(super) struct CacheDisk {
     /// Held while the capacities are computed and applied.
     insertion_lock: Mutex<()>,
     has_failed: AtomicBool,
+    /// The size that [`Self::release_space`] has left, and the time until which it applies.
+    size_limit: Mutex<Option<(u64, Instant)>>,
 }
 
 fn format_shard_name(segment: Segment) -> String {
@@ -139,6 +145,7 @@ impl CacheDisk {
             evictions,
             insertion_lock: Mutex::default(),
             has_failed: AtomicBool::new(false),
+            size_limit: Mutex::default(),
         });
         let scanned_disk = disk.clone();
         std::thread::Builder::new()
@@ -214,7 +221,18 @@ impl CacheDisk {
         let max_reserve = status.f_blocks * status.f_frsize / MAX_RESERVE_DIVISOR;
         let capacity = (self.get_used_size() + status.f_bavail * status.f_frsize)
             .saturating_sub(self.config.min_free_space.min(max_reserve));
-        Ok(capacity.min(self.config.size))
+        let size_limit = (*self.size_limit.lock()).filter(|(_, end)| Instant::now() < *end);
+        Ok(capacity.min(size_limit.map_or(self.config.size, |(size, _)| size)))
+    }
+
+    /// Deletes up to `size` bytes if this cache is on `device`, and leaves them free for a while.
+    pub fn release_space(&self, device: u64, size: u64) -> io::Result<()> {
+        if self.directory.metadata()?.dev() == device {
+            let capacity = self.get_used_size().saturating_sub(size);
+            *self.size_limit.lock() = Some((capacity, Instant::now() + RELEASE_DURATION));
+            self.update_index(None, capacity);
+        }
+        Ok(())
     }
 
     fn write_file(&self, content: &VerifiedSegment, class: CacheClass) -> io::Result<()> {

@@ -7,7 +7,8 @@ mod remover;
 use std::{
     io,
     ops::Range,
-    path::PathBuf,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -131,6 +132,12 @@ impl SegmentCache {
             }
             _ => result.ok(),
         }
+    }
+
+    /// Has each disk on the file system of `directory` delete up to `size` bytes, for content that is no cache.
+    pub fn release_space(&self, directory: &Path, size: u64) -> io::Result<()> {
+        let device = directory.metadata()?.dev();
+        (self.disks.iter()).try_for_each(|disk| disk.release_space(device, size))
     }
 
     /// A successor indexes the directories only once, so it would never evict a later file.
