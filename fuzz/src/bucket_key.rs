@@ -1,6 +1,7 @@
 //! A bucket's URL that parses prints as itself, its keys fit S3's limit, and only they are taken for its parts.
+//! The numbers of a metadata object survive being written again.
 
-use splitkey_bucket::BucketUrl;
+use splitkey_bucket::{BucketUrl, parse_numbers};
 use splitkey_catalog::state::{Namespace, ObjectId, ObjectName};
 use splitkey_link::ClusterId;
 
@@ -25,13 +26,20 @@ fn format_key(url: &BucketUrl, (nonce, part_index): (u64, u64)) -> String {
 /// An input is a URL, a line feed, and a key of a listing.
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let prefixes = ["", "a b/ü%2F/", &"p".repeat(900)];
-    Vec::from_iter(prefixes.map(|prefix| {
+    let seeds = prefixes.map(|prefix| {
         let url = format!("s3://mirror/{prefix}");
         format!("{url}\n{}", format_key(&url.parse().unwrap(), (0xabc, 10))).into_bytes()
-    }))
+    });
+    Vec::from_iter(seeds.into_iter().chain([b"5 7\n".to_vec()]))
 }
 
 pub fn check_input(input: &[u8]) {
+    if let Some(numbers @ [first, second]) = parse_numbers(input) {
+        assert_eq!(
+            parse_numbers(format!("{first} {second}\n").as_bytes()),
+            Some(numbers)
+        );
+    }
     let text = String::from_utf8_lossy(input);
     let (url, listed_key) = text.split_once('\n').unwrap_or((&text, ""));
     let Ok(url) = url.parse::<BucketUrl>() else {

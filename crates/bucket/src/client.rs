@@ -13,7 +13,11 @@ use object_store::{
 };
 use splitkey_catalog::state::{BlobLocation, ObjectName, StoredObject};
 use splitkey_store::{Segment, VerifiedSegment};
-use tokio::{runtime::Runtime, time::timeout};
+use tokio::{
+    runtime::Runtime,
+    sync::{Mutex, watch},
+    time::timeout,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -21,6 +25,7 @@ use crate::{
     health::Health,
     layout::{MAX_PART_SIZE, PartBuilder, list_part_sizes, locate_segment},
     metrics::{BYTES, REQUESTS},
+    write_window::{MIN_LIMITED_SIZE, WriteWindow},
 };
 
 const MAX_THREAD_COUNT: usize = 8;
@@ -76,6 +81,9 @@ struct BucketState {
     url: BucketUrl,
     client: AmazonS3,
     health: Health,
+    write_window: watch::Sender<WriteWindow>,
+    /// Held by the first of the requests that wait for `write_window`.
+    write_queue: Mutex<()>,
 }
 
 impl Bucket {
@@ -85,6 +93,8 @@ impl Bucket {
             client: access.create_client(&url)?,
             url,
             health: Health::default(),
+            write_window: watch::Sender::default(),
+            write_queue: Mutex::default(),
         })))
     }
 
@@ -263,6 +273,22 @@ impl Bucket {
         .await
     }
 
+    async fn enter_write_window(&self, size: u64) -> Result<()> {
+        let mut updates = self.0.write_window.subscribe();
+        let timeout_count = updates.borrow().timeout_count;
+        let _first_in_queue = self.0.write_queue.lock().await;
+        let has_timed_out = |window: &WriteWindow| window.timeout_count != timeout_count;
+        let wait = updates.wait_for(|window| window.has_room(size) || has_timed_out(window));
+        if wait.await.is_ok_and(|window| has_timed_out(&window)) {
+            return Err(BucketError::Unavailable(format!(
+                "{} has not answered an earlier `put` request within {WRITE_TIMEOUT:?}",
+                self.0.url
+            )));
+        }
+        (self.0.write_window).send_modify(|window| window.start_request(size, Instant::now()));
+        Ok(())
+    }
+
     /// Returns once the part is durable. The signature covers its SHA-256, which the bucket checks.
     pub async fn write_part(
         &self,
@@ -270,6 +296,23 @@ impl Bucket {
         part_index: u64,
         part: PartBuilder,
     ) -> Result<()> {
+        let (size, window) = (part.get_size(), &self.0.write_window);
+        if size < MIN_LIMITED_SIZE {
+            return self.put_part(object, part_index, part).await;
+        }
+        self.enter_write_window(size).await?;
+        scopeguard::defer! { window.send_modify(|window| window.end_request(size)); }
+        let started_at = Instant::now();
+        let result = self.put_part(object, part_index, part).await;
+        window.send_modify(|window| match (&result, started_at.elapsed()) {
+            (Ok(()), duration) => window.record_success(size, duration, Instant::now()),
+            (Err(_), duration) if duration >= WRITE_TIMEOUT => window.record_timeout(),
+            (Err(_), _) => {}
+        });
+        result
+    }
+
+    async fn put_part(&self, object: ObjectName, part_index: u64, part: PartBuilder) -> Result<()> {
         let (path, size) = (
             self.0.url.format_part_key(object, part_index),
             part.get_size(),

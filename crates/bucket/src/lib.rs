@@ -14,11 +14,12 @@ mod metadata;
 mod metrics;
 mod redaction;
 pub mod samples;
+mod write_window;
 
 pub use access::{BucketAccess, BucketUrl};
 pub use client::{Bucket, BucketError};
 pub use collection::{Listing, MAX_DELETION_LENGTH};
-pub use metadata::MetadataKey;
+pub use metadata::{MetadataKey, parse_numbers};
 pub use metrics::register_metrics;
 
 /// Of the threads that send requests and parse replies.

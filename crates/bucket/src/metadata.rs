@@ -26,7 +26,7 @@ pub enum MetadataKey {
     Scrubbed(Namespace),
 }
 
-fn parse_numbers<const COUNT: usize>(content: &[u8]) -> Option<[u64; COUNT]> {
+pub fn parse_numbers<const COUNT: usize>(content: &[u8]) -> Option<[u64; COUNT]> {
     let words = str::from_utf8(content).ok()?.split_whitespace();
     let numbers: Option<Vec<u64>> = words.map(|word| word.parse().ok()).collect();
     numbers?.try_into().ok()

@@ -13,7 +13,7 @@ from regressions.support.case import IS_CONTROL, log_line
 from regressions.support.cluster import MIB, create_content
 
 
-@pytest.mark.bug("H601", xfail=True)
+@pytest.mark.bug("H601")
 def test_slow_bucket_link_fails_publish():
     file_count = 48
     batch_length = 8 if IS_CONTROL else file_count

@@ -52,6 +52,8 @@ struct StripedUpload {
     name: ObjectName,
     /// Which stripes are durable. It also signals each segment that arrives.
     progress: watch::Sender<[bool; STRIPE_COUNT as usize]>,
+    /// Cloned by each stripe that is being received or written, which has timeouts of its own.
+    activity: Arc<()>,
     record: OnceCell<()>,
 }
 
@@ -74,6 +76,7 @@ impl Uploads {
                 _scope: scope.clone(),
                 name: scope.create_name(),
                 progress: watch::Sender::default(),
+                activity: Arc::default(),
                 record: OnceCell::new(),
             });
             uploads.insert(blob, Arc::downgrade(&upload));
@@ -163,6 +166,7 @@ impl Replicator {
             }
             let _memory = inner.bucket.uploads.reserve_memory(2 * MAX_PART_SIZE)?;
             let upload = inner.bucket.uploads.join_striped_upload(blob, &scope);
+            let _activity = upload.activity.clone();
             let read_segment = |segment: Segment| {
                 let encoded = read_bytes(&mut input, get_encoded_size(blob, segment.range()))?;
                 VerifiedSegment::decode(segment, &encoded).ok_or_else(|| {
@@ -184,10 +188,13 @@ impl Replicator {
         let (blob, upload) = receive.await?;
         let mut progress = upload.progress.subscribe();
         while progress.borrow_and_update().contains(&false) {
-            (timeout(pack::STALL_TIMEOUT, progress.changed())
-                .await
-                .map(drop))
-            .map_err(|_| RequestError::from_transient("the other stripes have stalled"))?;
+            if (timeout(pack::STALL_TIMEOUT, progress.changed()).await).is_err()
+                && Arc::strong_count(&upload.activity) == 1
+            {
+                return Err(RequestError::from_transient(
+                    "the other stripes have stalled",
+                ));
+            }
         }
         let (name, members) = (upload.name, [blob].into());
         let record = || self.record_upload(vec![StoredObject { name, members }]);

@@ -56,8 +56,7 @@ impl Drop for UploadScope {
 impl Replicator {
     pub(super) async fn open_upload_scope(&self) -> Result<Arc<UploadScope>, RequestError> {
         let state = self.0.catalog.read_barrier().await?;
-        let bucket =
-            (self.get_writable_bucket(&state).await).map_err(RequestError::from_transient)?;
+        let bucket = (self.0.bucket.get_bucket()).map_err(RequestError::from_transient)?;
         let identity = (state
             .get_cluster_identity()
             .context("the cluster has no identity yet"))
@@ -67,12 +66,15 @@ impl Replicator {
             &self.0.bucket.open_epochs,
         );
         *open_epochs.0.lock().entry(epoch).or_default() += 1;
-        Ok(Arc::new(UploadScope {
+        let scope = Arc::new(UploadScope {
             bucket: bucket.clone(),
             namespace: identity.into(),
             epoch,
             open_epochs: open_epochs.clone(),
-        }))
+        });
+        // This may take seconds, in which the epoch must stay open.
+        (self.get_writable_bucket(&state).await).map_err(RequestError::from_transient)?;
+        Ok(scope)
     }
 
     /// `objects` must be durable, and their scope still open.
