@@ -41,7 +41,7 @@ The audit and the bucket's round keep their protocols. They decide by the set of
 | Source of candidates | Finds |
 |---|---|
 | Blobs whose count fell, or whose publication ended | Garbage, in the next round. One that is pinned or held is queued again |
-| The next 131,072 stored blobs, retained blobs or members of objects | Files that no release names, and vanished ones |
+| The next 131,072 stored blobs, retained blobs or members of objects; an audit takes [more such slices](bugs/l731-audit-misses-vanished-files.md) while it has time | Files that no release names, and vanished ones |
 | One full pass after a start, a move, a shortage of space or more than a million releases | What the queue, which is only in memory, has lost |
 
 The cost is that a vanished file which nobody requests is noticed later: after 13 hours at 10 million files instead of 10 minutes.

@@ -20,7 +20,7 @@ have permits of their own: with shared ones, two origins could each spend all of
 ## Failures
 
 The lookup before a response fetches its first segment, so a fault gives 503 instead of 200 and a reset. The bucket counts as failing when no read has
-been answered for 2 s, whatever the cause; a count of errors would miss a hang, and a cancelled request. Probes of the marker then decide. While it fails,
+been answered for 2 s, whatever the cause; a count of errors would miss a hang, and a cancelled request. Probes of one byte of a random object then decide ([H606](bugs/h606-throttled-objects-go-unnoticed.md)). While it fails,
 a response starts only if the region has cached its whole range. Responses that have started keep retrying, since a short outage should not cut them.
 
 ## Measurements

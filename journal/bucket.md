@@ -36,7 +36,7 @@ even for files that never changed.
 
 A round examines only the objects that [the index of retained blobs](blob-index.md) points to, and a slice of the others.
 
-The scrub only lists by default. Reading at the local default of 16 MiB/s would be 1.4 TB of billed traffic a day, and a pass over 500 TB would take a year.
+The scrub reads only 256 KiB/s by default ([L730](bugs/l730-scrub-compares-only-sizes.md)). Reading at the local default of 16 MiB/s would be 1.4 TB of billed traffic a day, and a pass over 500 TB would take a year.
 
 ## What a review of the design found
 

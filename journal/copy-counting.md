@@ -27,7 +27,7 @@ for each batch.
 | None | Uploaded again |
 | Some, but the answering voters leave no majority | Uploaded again |
 | Some, and the answering voters can store a majority | Uploaded again |
-| Some, and only silent voters could complete a majority | Accepted, if the blob is confirmed |
+| Some, and only silent voters could complete a majority | Accepted, if the blob is confirmed and the publish only withdraws ([L614](bugs/l614-publish-counts-silent-voter.md)) |
 
 **The record of unconfirmed blobs cannot be deleted.** The first plan was to count and keep no state. But take three voters: one
 has the file, one is full and one is down. If the file was confirmed, a publish that withdraws another must succeed

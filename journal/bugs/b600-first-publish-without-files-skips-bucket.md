@@ -1,7 +1,8 @@
-# B600: a first publish without files keeps a site off its bucket (open)
+# B600: a site stayed on local disks if its first publish had no file
 
 - **Found by:** an independent test (a model).
-- **Symptom:** a site with `[store]` whose first publish had only directories and symlinks stored all later content on local disks. Only `store status` showed that.
-- **Cause:** the bucket is adopted only by an upload at generation 0.
-- **Untried remedy:** adopt it at the first upload of a site that has no blob.
-- **Test:** `scripts/test-regressions B600`, an expected failure.
+- **Symptom:** later publishes filled the disks of origins that had `[store]`.
+- **Cause:** the site adopted its bucket at the first question about missing blobs, and only in generation 0.
+- **Fix:** it adopts the bucket when the first publication begins.
+- **Cost:** the first command of such a site needs the bucket, even if it has no content.
+- **Test:** `scripts/test-regressions B600`.

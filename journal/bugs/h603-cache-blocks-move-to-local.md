@@ -1,7 +1,8 @@
-# H603: the bucket's cache keeps `store move local` from ending (open)
+# H603: the cache took the space that `store move local` needed
 
 - **Found by:** an independent test (a model).
-- **Symptom:** a site of 180 MiB never finished its move to a disk of 320 MiB, and publishes failed for lack of space meanwhile.
-- **Cause:** the move fills the cache with what it reads, and the cache yields only the space that blobs are not allowed to use.
-- **Untried remedy:** read past the cache during a move, and evict cached segments for blobs.
-- **Test:** `scripts/test-regressions H603`, an expected failure.
+- **Symptom:** a site of 180 MiB never arrived on a disk of 320 MiB, and publishes failed meanwhile.
+- **Cause:** the cache shrank only to leave `publishing.min_free_space`, which blobs may not use.
+- **Fix:** a blob that lacks space has the cache on the same file system delete that much, and stay at its new size for 10 minutes.
+- **Cost:** the cache may be up to 32 MiB smaller than the disk would allow.
+- **Test:** `scripts/test-regressions H603`.
