@@ -227,9 +227,9 @@ impl Bucket {
         (self.read_bytes(path, range, || health.record_answer())).await
     }
 
-    /// Reads the first byte of `object`.
-    pub async fn probe_object(&self, object: ObjectName) -> Result<()> {
-        let path = self.0.url.format_part_key(object, 0);
+    /// Reads the first byte of a part of `object`.
+    pub async fn probe_object(&self, object: ObjectName, part_index: u64) -> Result<()> {
+        let path = self.0.url.format_part_key(object, part_index);
         self.run_operation("probe", PROBE_TIMEOUT, async move |bucket| {
             bucket.read_part(&path, Some(0..1)).await.map(drop)
         })

@@ -45,7 +45,7 @@ impl Bucket {
     pub async fn has_any_object(&self, samples: &[ObjectName]) -> Result<bool> {
         let mut result = Ok(false);
         for &object in samples {
-            match self.probe_object(object).await {
+            match self.probe_object(object, 0).await {
                 Ok(()) => return Ok(true),
                 Err(BucketError::Damaged(_)) => {}
                 Err(error) => result = Err(error),

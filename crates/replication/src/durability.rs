@@ -63,9 +63,6 @@ impl Replicator {
         if phase == StorePhase::Local {
             return self.check_local_copies(blobs).await;
         }
-        if phase == StorePhase::Bucket {
-            (self.check_marker_not_missing()).map_err(RequestError::from_transient)?;
-        }
         // A move may end without a lifted blob, so only its copies at the move's target count.
         let is_lifted = |blob: &BlobRef| state.get_lifted_blobs().contains(blob);
         let (mut local_blobs, others): (Vec<_>, Vec<_>) = (blobs.iter().copied())

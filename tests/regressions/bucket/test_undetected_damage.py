@@ -113,3 +113,36 @@ def test_restore_needs_no_marker(tmp_path):
         restore_site(cluster, tmp_path / "backup")
         cluster.check_files(files)
         assert wait_until(lambda: any("site/site-" in key for key in list_all_keys(server)), 30)
+
+
+class SilentObjectHandler(FaultyRequestHandler):
+    """Never answers a GET of `silent_key`."""
+
+    def do_GET(self):
+        if self.path.endswith(self.server.silent_key) and not IS_CONTROL:
+            # Returns when the origin closes the connection.
+            self.rfile.read()
+            self.close_connection = True
+        else:
+            self.forward_request()
+
+
+@pytest.mark.bug("L601", "--silent")
+def test_object_that_never_answers_is_replaced(tmp_path):
+    """Each request gave up before the read had failed, so the object was never reported."""
+    files = {"package": create_content("package", MIB), "other": create_content("other", MIB)}
+    write_files(tmp_path, files)
+    with S3Server() as server, BucketCluster(server, 1) as cluster:
+        run_checked(cluster, "publish", tmp_path)
+        [cluster.proxy.silent_key] = server.find_keys(files["package"])
+        cluster.proxy.RequestHandlerClass = SilentObjectHandler
+        cluster.restart_origins()
+
+        def is_served_or_reported():
+            status = cluster.fetch_path("/package", timeout=40)[0]
+            return status == 200 or cluster.get_store_report().get("damaged_blob_count")
+
+        assert wait_until(is_served_or_reported, 150)
+        cluster.check_files({"other": files["other"]})
+        run_checked(cluster, "publish", tmp_path)
+        cluster.check_files(files)

@@ -27,7 +27,7 @@ impl Replicator {
         samples.shuffle(&mut rand::rng());
         let is_examined = |object: &ObjectName| self.0.bucket.examinations.contains(object.id);
         if let Some(object) = samples.into_iter().min_by_key(is_examined) {
-            match bucket.probe_object(object).await {
+            match bucket.probe_object(object, 0).await {
                 // Status 404 is an answer if it comes from the site's bucket.
                 Err(BucketError::Damaged(_)) => {}
                 result => return Ok(result?),

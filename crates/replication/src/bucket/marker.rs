@@ -13,7 +13,7 @@ use crate::Replicator;
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 #[error(
     "{url} is not this site's bucket: its object site-{marker:016x} is missing or wrong; if the \
      bucket has lost its content, run `splitkey store move bucket` and publish again"
@@ -27,7 +27,6 @@ pub(super) struct MissingMarker {
 pub(super) struct MarkerCheck {
     marker: u64,
     pub error: Option<String>,
-    missing: Option<MissingMarker>,
     /// The last that was read. It keeps a replaced cluster from taking the place of a lost one.
     owner: Option<Rank>,
 }
@@ -137,7 +136,6 @@ impl Replicator {
         let check = MarkerCheck {
             marker,
             error: error.map(|error| format!("{error:#}")),
-            missing: error.and_then(|error| error.downcast_ref().cloned()),
             owner: (result.as_ref().ok().and_then(|content| content.owner))
                 .or(previous.as_ref().and_then(|check| check.owner)),
         };
@@ -155,7 +153,10 @@ impl Replicator {
         let (marker, started_at) = (get_marker(state)?, Instant::now());
         let result = self.read_marker_content(marker).await;
         let check = self.record_marker_check(marker, &result);
-        if check.missing.is_some() {
+        if result
+            .as_ref()
+            .is_err_and(|error| error.is::<MissingMarker>())
+        {
             self.0.bucket.unchecked_objects.reset(state);
         }
         if result.is_err() {
@@ -173,15 +174,6 @@ impl Replicator {
             ensure!(content.epoch.is_none_or(|epoch| epoch == rank[1]), error);
         }
         Ok(successor)
-    }
-
-    /// Fails if the last check has found nothing of the site in the bucket.
-    pub(crate) fn check_marker_not_missing(&self) -> anyhow::Result<()> {
-        let check = self.0.bucket.marker_check.lock();
-        match check.as_ref().and_then(|check| check.missing.clone()) {
-            Some(error) => Err(error.into()),
-            None => Ok(()),
-        }
     }
 
     /// An object in another bucket would be recorded although no other origin can read it.

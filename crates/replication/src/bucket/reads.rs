@@ -27,6 +27,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 const BUCKET_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// Counts the time in which the owner sends no content. It includes the owner's own hedge.
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(1200);
+const WATCH_DELAY: Duration = Duration::from_secs(3);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replicator {
@@ -163,6 +164,28 @@ impl Replicator {
         }
     }
 
+    /// A request gives up before the read of an object that never answers has failed, so this starts the
+    /// examination of such an object. Its probe tells it from a slow link.
+    async fn read_and_watch(
+        &self,
+        bucket: &Bucket,
+        segment: Segment,
+        location: BlobLocation,
+    ) -> Result<VerifiedSegment, BucketError> {
+        let watch = async {
+            sleep(WATCH_DELAY).await;
+            let probe = bucket.probe_object(location.object, locate_segment(segment, location).0);
+            if !bucket.is_failing() && probe.await.is_err() {
+                self.start_examination(segment, location);
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = read_with_hedge(bucket, segment, location) => result,
+            result = watch => result,
+        }
+    }
+
     async fn fetch_from_bucket(&self, segment: Segment) -> Option<VerifiedSegment> {
         let (bucket, blob) = (self.0.bucket.bucket.as_ref()?, segment.blob);
         let fetch = async {
@@ -175,7 +198,7 @@ impl Replicator {
                 let (location, damaged_segment) = search.await.ok()?;
                 let is_recorded = damaged_segment == Some(segment);
                 match location {
-                    Some(location) => match read_with_hedge(bucket, segment, location).await {
+                    Some(location) => match self.read_and_watch(bucket, segment, location).await {
                         Ok(content) => {
                             if is_recorded {
                                 self.start_examination(segment, location);
