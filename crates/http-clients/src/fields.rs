@@ -135,10 +135,6 @@ pub fn is_intermediary_field(name: &str) -> bool {
 }
 
 /// Recognizes the check of a copy by `wget -N`, whatever the values of its fields.
-pub fn is_wget_revalidation<'a>(field_names: impl Iterator<Item = &'a str>) -> bool {
-    has_wget_revalidation_order(field_names.map(Name::classify))
-}
-
 pub(super) fn has_wget_revalidation_order(names: impl Iterator<Item = Name>) -> bool {
     let mut names = names
         .filter(|name| !matches!(name, Host | Range))

@@ -15,12 +15,12 @@ mod tests;
 
 pub use self::{
     capabilities::Capabilities,
-    fields::{is_intermediary_field, is_wget_revalidation},
+    fields::is_intermediary_field,
     programs::{RANGE_VERIFYING_AGENTS, has_agent_prefix},
-    recognition::recognize_client,
+    recognition::{format_wget_report, recognize_client},
 };
 
-/// Name of the request field with which `splitkey proxy` reports [`is_wget_revalidation`] for its client.
+/// Name of the request field with which `splitkey proxy` sends [`format_wget_report`] for its client.
 pub const WGET_FIELD: &str = "splitkey-wget";
 /// The `If-None-Match` of `curl --etag-compare` without a saved tag.
 pub const EMPTY_ETAG: &[u8] = b"\"\"";

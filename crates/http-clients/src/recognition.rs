@@ -14,6 +14,21 @@ const ARIA2_WANT_DIGEST: &[u8] = b"SHA-512;q=1, SHA-256;q=1, SHA;q=0.1";
 const WGET2_ENCODINGS: &[u8] = b"gzip, deflate, bzip2, xz, lzma";
 const WGET2_ACCEPT: &[u8] = b"text/html,application/xhtml+xml,application/xml;q=0.9,*/*;q=0.8";
 
+/// The words of [`super::WGET_FIELD`]. They stand for what is recognized by fields that a proxy drops.
+const WGET_REPORTS: [(&str, Capabilities); 3] = [
+    ("1", WGET),
+    ("2", WGET2),
+    ("order", Capabilities::LOSES_OFFSET_AT_REDIRECT),
+];
+
+/// Returns the value of [`super::WGET_FIELD`] for a proxy's client that has sent `headers`, if it needs one.
+pub fn format_wget_report(headers: &[Header]) -> Option<String> {
+    let capabilities = recognize_client(headers, false);
+    let reports = (WGET_REPORTS.iter()).filter(|(_, reported)| capabilities.contains(*reported));
+    let words = Vec::from_iter(reports.map(|(word, _)| *word));
+    (!words.is_empty()).then(|| words.join(" "))
+}
+
 /// Returns the capabilities of the client that sent `headers`, without allocating. A request that fits
 /// several clients gets the capabilities of each.
 pub fn recognize_client(headers: &[Header], is_http_1_0: bool) -> Capabilities {
@@ -54,8 +69,13 @@ pub fn recognize_client(headers: &[Header], is_http_1_0: bool) -> Capabilities {
 /// Recognizes the programs whose `User-Agent` has been replaced.
 fn recognize_default_fields(fields: &Fields) -> Capabilities {
     let mut capabilities = Capabilities::empty();
+    for (word, reported) in WGET_REPORTS {
+        let mut words = fields.get_value(WgetReport).split(|byte| *byte == b' ');
+        if words.any(|own| own == word.as_bytes()) {
+            capabilities |= reported;
+        }
+    }
     if has_wget_values(fields)
-        || fields.contains(WgetReport)
         || (fields.contains(IfModifiedSince)
             && has_wget_revalidation_order(fields.get_names().iter().copied()))
     {

@@ -18,8 +18,8 @@ from regressions.support.programs import run_text_program, start_splitkey_proxy
 from regressions.support.tcp_proxies import CuttingProxy
 
 
-@pytest.mark.bug("W710", "default", xfail=True)
-@pytest.mark.bug("W710", "output", xfail=True)
+@pytest.mark.bug("W710", "default")
+@pytest.mark.bug("W710", "output")
 def test_renamed_wget_behind_proxy_meets_redirect(cluster):
     def move_release():
         cluster.publish_files({"archive/a.iso": content})

@@ -22,7 +22,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
-use splitkey_http_clients::{EMPTY_ETAG, WGET_FIELD, is_intermediary_field, is_wget_revalidation};
+use splitkey_http_clients::{EMPTY_ETAG, WGET_FIELD, format_wget_report, is_intermediary_field};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Semaphore, mpsc},
@@ -214,8 +214,13 @@ fn create_site_request(
         .filter(|(name, _)| FORWARDED_HEADERS.contains(name))
         .map(|(name, value)| (name.clone(), value.clone()))
         .collect();
-    if is_wget_revalidation(head.headers.keys().map(HeaderName::as_str)) {
-        headers.insert(WGET_FIELD, HeaderValue::from_static("1"));
+    let fields = Vec::from_iter(head.headers.iter().map(|(name, value)| httparse::Header {
+        name: name.as_str(),
+        value: value.as_bytes(),
+    }));
+    if let Some(report) = format_wget_report(&fields) {
+        let value = HeaderValue::try_from(report).expect("the words are ASCII");
+        headers.insert(WGET_FIELD, value);
     }
     // libtorrent sends only `Host` and `Range` after a connection's first request. The site
     // remembers its exemption by connection, but each request may take another session.
