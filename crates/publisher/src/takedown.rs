@@ -11,8 +11,10 @@ use splitkey_store::BlobRef;
 
 use super::{Plan, Planner, PublishError, Result};
 
-/// The paths that the user has agreed to withdraw. It outlives the attempts of one command.
+/// What the user has agreed to withdraw. It outlives the attempts of one command.
 pub struct TakedownConfirmation {
+    /// The content that the first attempt found at the named paths, which may since have been corrected.
+    pub blobs: Option<Vec<BlobRef>>,
     pub confirmed_paths: BTreeSet<CatalogPath>,
     pub confirms_all: bool,
 }
@@ -70,6 +72,18 @@ impl Planner<'_> {
         }
     }
 
+    async fn find_blobs(self, generation: u64, paths: &[CatalogPath]) -> Result<Vec<BlobRef>> {
+        let mut blobs = Vec::new();
+        for (path, entry) in self.find_entries(generation, paths).await? {
+            // Empty files have nothing in common but their content.
+            let blob = entry.content.as_blob().filter(|blob| blob.size > 0).ok_or_else(|| {
+                PublishError::InvalidRequest(format!("{path} is a directory, a symlink or an empty file; name a file with content"))
+            })?;
+            blobs.push(*blob);
+        }
+        Ok(blobs)
+    }
+
     /// Takes down the content that `paths` have in `generation`, by default the current one, and
     /// lifts the takedowns that have `lifted_hashes`.
     pub async fn plan_takedowns(
@@ -79,17 +93,14 @@ impl Planner<'_> {
         lifted_hashes: &[String],
         confirmation: &mut TakedownConfirmation,
     ) -> Result<Plan> {
-        let mut blobs = Vec::new();
-        for (path, entry) in self
-            .find_entries(generation.unwrap_or(self.generation), paths)
-            .await?
-        {
-            // Empty files have nothing in common but their content.
-            let blob = entry.content.as_blob().filter(|blob| blob.size > 0).ok_or_else(|| {
-                PublishError::InvalidRequest(format!("{path} is a directory, a symlink or an empty file; name a file with content"))
-            })?;
-            blobs.push(*blob);
-        }
+        let blobs = match confirmation.blobs.take() {
+            Some(blobs) => blobs,
+            None => {
+                self.find_blobs(generation.unwrap_or(self.generation), paths)
+                    .await?
+            }
+        };
+        confirmation.blobs = Some(blobs.clone());
         if !blobs.is_empty() {
             confirmation.confirm_paths(self.find_paths(&blobs).await?)?;
         }

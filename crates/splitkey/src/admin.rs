@@ -2,6 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -158,6 +159,11 @@ impl Admin {
     }
 }
 
+/// Whether a change has had no effect, because another one of its subject came first.
+pub(crate) fn is_superseded(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(PublishError::Rpc(rpc::Error::Status { status, .. })) if *status == 409)
+}
+
 pub(crate) struct PendingChange {
     pub session: Session,
     origins: Vec<Endpoint>,
@@ -191,8 +197,22 @@ impl PendingChange {
 
     async fn submit_request<R: rpc::Rpc>(&self, request: &R::Request) -> anyhow::Result<R::Reply> {
         let (client, id) = (&self.session.client, Some(self.id));
-        let attempt =
-            |origin| async move { Ok(client.invoke_with_id::<R>(origin, id, request).await?) };
-        Ok(self.session.run_with_failover(attempt).await?)
+        let attempt_count = &AtomicUsize::new(0);
+        let attempt = |origin| async move {
+            attempt_count.fetch_add(1, Relaxed);
+            Ok(client.invoke_with_id::<R>(origin, id, request).await?)
+        };
+        match self
+            .session
+            .run_with_failover(attempt)
+            .await
+            .map_err(anyhow::Error::from)
+        {
+            // The catalog remembers only the last request of a subject.
+            Err(error) if is_superseded(&error) && attempt_count.load(Relaxed) > 1 => {
+                anyhow::bail!("an earlier attempt may have taken effect, and then {error:#}")
+            }
+            result => result,
+        }
     }
 }

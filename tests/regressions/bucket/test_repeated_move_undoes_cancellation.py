@@ -19,7 +19,7 @@ from regressions.support.tcp_proxies import ReplyDroppingProxy
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("W721", xfail=True)
+@pytest.mark.bug("W721")
 def test_repeated_move_undoes_cancellation():
     with S3Server() as server, BucketCluster(server, origin_count=1, is_configured=False) as cluster:
         cluster.publish_files({"file": b"content"})

@@ -18,7 +18,7 @@ from regressions.support.commands import run_checked
 from regressions.support.http_client import get_response_status
 
 
-@pytest.mark.bug("W725", xfail=True)
+@pytest.mark.bug("W725")
 def test_repeated_takedown_withdraws_replacement(cluster):
     cluster.publish_files({"tool.tar": b"malware", "old/tool-1.0.tar": b"malware", "unrelated": b"unrelated"})
     terminal, standard_input = pty.openpty()

@@ -17,8 +17,8 @@ from regressions.support.waiting import wait_until
 NETWORK = "198.51.100.0/24"
 
 
-@pytest.mark.bug("W720", xfail=True)
-@pytest.mark.bug("W720", "--unblock", xfail=True)
+@pytest.mark.bug("W720")
+@pytest.mark.bug("W720", "--unblock")
 def test_repeated_block_undoes_later_command(cluster):
     first_command, later_command = ("unblock", "block") if "--unblock" in ARGUMENTS else ("block", "unblock")
 

@@ -15,8 +15,11 @@ use splitkey_admin_api::{
 use splitkey_bucket::{Bucket, MetadataKey};
 use splitkey_catalog::{
     CatalogState,
-    state::{BucketCommand, FormatVersion, ObjectId, StorePhase, StoredObject},
+    state::{
+        BucketCommand, Command, FormatVersion, ObjectId, OrderedCommand, StorePhase, StoredObject,
+    },
 };
+use splitkey_link::rpc::RequestId;
 use splitkey_store::{BlobRef, BlobStore, Segment};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,6 +31,7 @@ use super::{
 };
 use crate::{Replicator, admin::RequestError, peer_api::CheckMarker};
 
+pub(super) const MOVE_SUBJECT: &str = "the location of the content";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a failure, a pass waits this many times as long as it took, up to [`CHECK_TIMEOUT`].
 const PAUSE_FACTOR: u32 = 10;
@@ -77,22 +81,48 @@ impl Replicator {
             && is_new(&self.get_applied_state())
             && is_new(&*self.0.catalog.read_barrier().await?)
         {
-            (self.start_move(StoreKind::Bucket).await).map_err(RequestError::from_transient)?;
+            (self.start_move(StoreKind::Bucket, None).await)
+                .map_err(RequestError::from_transient)?;
         }
         Ok(())
     }
 
     /// Returns a phase version at which the move had started.
-    pub(super) async fn start_move(&self, target: StoreKind) -> anyhow::Result<u64> {
+    pub(super) async fn start_move(
+        &self,
+        target: StoreKind,
+        id: Option<RequestId>,
+    ) -> anyhow::Result<u64> {
         self.0
             .catalog
             .require_format(FormatVersion::SEVENTH)
             .await?;
         let state = self.0.catalog.read_barrier().await?;
+        id.map_or(Ok(()), |id| state.check_request_order(id, MOVE_SUBJECT))?;
+        // Even a request that changes nothing must end the earlier ones that are still on their way.
+        let propose_in_order = async |command: Option<Command>| {
+            let subject = MOVE_SUBJECT.into();
+            let command = match id {
+                Some(id) => Some(
+                    OrderedCommand {
+                        id,
+                        subject,
+                        command: command.map(Box::new),
+                    }
+                    .into(),
+                ),
+                None => command,
+            };
+            if let Some(command) = command {
+                self.0.catalog.propose(command).await??;
+            }
+            anyhow::Ok(())
+        };
         if target == StoreKind::Bucket {
             self.accept_emptied_bucket(&state).await?;
         }
         if target.get_phases().contains(&state.get_store_phase()) {
+            propose_in_order(None).await?;
             return Ok(state.get_bucket().get_summary().phase_version);
         }
         if let (StoreKind::Bucket, Err(error)) = (target, self.0.bucket.get_bucket()) {
@@ -118,7 +148,7 @@ impl Replicator {
             self.check_origins(marker, state.generation() > 0).await?;
         }
         let command = create_phase_command(&state, target.get_phases()[0], marker);
-        self.propose_bucket_command(command).await?;
+        propose_in_order(Some(super::wrap_command(command))).await?;
         let summary = *self
             .0
             .catalog

@@ -5,7 +5,10 @@ use splitkey_admin_api::bucket::{GetBucketReport, GetDeletionReport, ResumeColle
 use splitkey_catalog::state::BucketCommand;
 use splitkey_link::rpc::{self, Routes};
 
-use super::{delegation::LendBucketWork, moves::AccessError};
+use super::{
+    delegation::LendBucketWork,
+    moves::{AccessError, MOVE_SUBJECT},
+};
 use crate::{
     Replicator,
     admin::RequestError,
@@ -60,8 +63,15 @@ impl Replicator {
             .add_rpc(LendBucketWork, async move |_, includes_moves| {
                 Ok(delegate.accept_bucket_work(includes_moves))
             })
-            .add_rpc(StartMove, async move |_, target| {
-                mover.start_move(target).await.map_err(convert_to_rejection)
+            .add_rpc_with_id(StartMove, async move |_, id, target| {
+                let result = mover.start_move(target, id).await;
+                let state = mover.get_applied_state();
+                result.map_err(|error| {
+                    match id.map(|id| state.check_request_order(id, MOVE_SUBJECT)) {
+                        Some(Err(conflict)) => (StatusCode::CONFLICT, conflict.to_string()),
+                        _ => convert_to_rejection(error),
+                    }
+                })
             })
             .add_rpc(ResumeCollection, async move |_, ()| {
                 resumer.resume_collection().await

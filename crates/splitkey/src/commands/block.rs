@@ -11,14 +11,12 @@ use splitkey_admin_api::{
     clients::{BLOCKS_SUBJECT, Block, BlockFilter, ChangeBlocks, ListBlocks},
     format::{format_count, format_names},
 };
-use splitkey_link::rpc;
 use splitkey_network::{
     BlockChange, IpNet, MAX_BLOCK_COUNT, parse_network, read_list_file, visit_rows,
 };
-use splitkey_publisher::PublishError;
 
 use crate::{
-    admin::{Admin, AdminArguments},
+    admin::{Admin, AdminArguments, is_superseded},
     table::format_table,
 };
 
@@ -131,7 +129,6 @@ pub async fn run_block(arguments: BlockArguments) -> anyhow::Result<()> {
 /// Changes of blocks are ordered, but none depends on what its command has read. So one that a
 /// concurrent command has superseded is repeated.
 async fn submit_block_change(admin: &Admin, change: &BlockChange) -> anyhow::Result<()> {
-    let is_superseded = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(PublishError::Rpc(rpc::Error::Status { status, .. })) if *status == 409);
     let deadline = Instant::now() + CONFLICT_TIMEOUT;
     loop {
         match admin

@@ -285,6 +285,7 @@ fn resolve_takedowns(
     }
     if !blobs.is_empty() {
         let mut confirmation = TakedownConfirmation {
+            blobs: None,
             confirmed_paths: paths.iter().cloned().collect(),
             confirms_all,
         };

@@ -54,6 +54,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         ..PublishRequest::default()
     };
     let mut confirmation = TakedownConfirmation {
+        blobs: None,
         confirmed_paths: arguments.paths.iter().cloned().collect(),
         confirms_all: arguments.yes || arguments.commit.dry_run,
     };
