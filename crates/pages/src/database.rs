@@ -7,7 +7,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     sync::{
         Arc, OnceLock, Weak,
@@ -32,6 +32,8 @@ const FILE_NAME: &str = "pages.sqlite";
 const LOG_FILE_NAME: &str = "pages.sqlite-wal";
 /// Where release 0.5.0 and other programs keep the log's index.
 const INDEX_FILE_NAME: &str = "pages.sqlite-shm";
+/// Both copies of that index's header.
+const INDEX_HEADER_LENGTH: usize = 96;
 /// The length of the log, in SQLite's pages, at which a commit moves it into the database.
 const CHECKPOINT_PAGE_COUNT: u32 = 1000;
 /// Bounds the concurrent reads. Each connection takes two descriptors.
@@ -379,8 +381,18 @@ impl Database {
     pub fn close_writer(&self) {
         let mut writer = self.writer.lock();
         (writer.connection, writer.is_closed) = (None, true);
-        // While a process of release 0.5.0 has this file open, another one would trust its content.
-        let _ = fs::remove_file(self.directory.join(INDEX_FILE_NAME));
+    }
+
+    /// Makes a process of release 0.5.0 read the log again. Otherwise it would miss this process's commits
+    /// if it became the writer, as after a failed restart in place.
+    fn invalidate_index_file(&self) -> io::Result<()> {
+        match File::options()
+            .write(true)
+            .open(self.directory.join(INDEX_FILE_NAME))
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            file => file?.write_all_at(&[0; INDEX_HEADER_LENGTH], 0),
+        }
     }
 
     fn open_writer(&self) -> io::Result<IndexedConnection> {
@@ -409,13 +421,17 @@ impl Database {
         let commit = || {
             let connection = (writer.connection.take()).map_or_else(|| self.open_writer(), Ok)?;
             // A checkpoint would change the files under the other process's index.
-            let checkpoint_page_count = match self.has_other_reader()? {
+            let has_other_reader = self.has_other_reader()?;
+            let checkpoint_page_count = match has_other_reader {
                 true => 0,
                 false => CHECKPOINT_PAGE_COUNT,
             };
             let min_commit_count = self.counts.lock().commit_count;
             let counts =
                 commit_changes(&connection, checkpoint_page_count, min_commit_count, write)?;
+            if has_other_reader {
+                self.invalidate_index_file()?;
+            }
             self.check_file_identity()?;
             (*self.counts.lock(), writer.connection) = (counts, Some(connection));
             Ok(())
