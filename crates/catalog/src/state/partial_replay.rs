@@ -1,17 +1,26 @@
 //! Applies commands again without the changes that none of them commits, so that those need no page. Each commit
 //! keeps its effect (journal/catalog-on-disk.md).
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use super::{
     BucketCommand, CatalogState, Command, CommitRequest, ExtensionCommand, OpenChangeCommand,
-    OrderedCommand, PublicationId, ReadGroupCommand, publication::Phase,
+    OrderedCommand, PublicationId, ReadGroupCommand,
+    publication::{MAX_PUBLICATION_COUNT_PER_AUTHOR, Phase},
 };
 
 #[derive(Default)]
 pub(crate) struct PartialReplay {
     committed_ids: BTreeSet<PublicationId>,
     has_omitted_batch: bool,
+    /// The durability epoch before the first command.
+    first_epoch: Option<u64>,
+    /// The epoch in which each publication was first opened.
+    opening_epochs: BTreeMap<PublicationId, u64>,
 }
 
 /// Calls `visit` with `command`, or with the commands that it wraps.
@@ -63,7 +72,13 @@ impl PartialReplay {
         command: &mut Command,
     ) -> io::Result<()> {
         discard_drafts(state, |id| !self.committed_ids.contains(id));
-        let mut releases_blobs = false;
+        let current_epoch = state.get_durability_epoch();
+        let first_epoch = *self.first_epoch.get_or_insert(current_epoch);
+        for (id, publication) in state.publications.iter() {
+            (self.opening_epochs.entry(*id)).or_insert(publication.opened_in_epoch);
+        }
+        // A publication whose batch was rejected stays open here, and could displace another.
+        let mut is_uncertain = state.publications.len() >= MAX_PUBLICATION_COUNT_PER_AUTHOR;
         visit_commands(command, &mut |command| match command {
             // The draft's date would need the page of the prefix.
             Command::BeginScoped { id, provenance, .. } if !self.committed_ids.contains(id) => {
@@ -72,23 +87,32 @@ impl PartialReplay {
             Command::Stage { id, changes, .. } if !self.committed_ids.contains(id) => {
                 (*changes, self.has_omitted_batch) = (Arc::default(), true)
             }
-            // An omitted batch may have been rejected, which has started an epoch.
+            // Rejected batches start epochs, so later ones have other numbers here. A count is valid unless
+            // its publication has been opened again.
             Command::Commit {
-                durability_epoch, ..
+                id,
+                durability_epoch,
+                ..
             }
             | Command::CommitWithLimits(CommitRequest {
-                durability_epoch, ..
-            }) => {
-                state.records.durability_epoch = state.get_durability_epoch().max(*durability_epoch)
+                id,
+                durability_epoch,
+                ..
+            }) if *durability_epoch >= first_epoch => {
+                *durability_epoch = current_epoch;
+                is_uncertain |= (state.publications.get(id)).is_some_and(|own| {
+                    own.can_commit() && own.opened_in_epoch != self.opening_epochs[id]
+                });
             }
+            // A staged blob is protected from it.
             Command::Extension(ExtensionCommand::Bucket(BucketCommand::ReleaseBlobs {
                 ..
-            })) => releases_blobs = true,
+            })) => is_uncertain |= self.has_omitted_batch,
             _ => {}
         });
-        match releases_blobs && self.has_omitted_batch {
+        match is_uncertain {
             true => Err(io::Error::other(
-                "a release of blobs depends on an open publish",
+                "a later entry depends on a publish that needs an unreadable page",
             )),
             false => Ok(()),
         }

@@ -15,7 +15,7 @@ use super::{
 /// Beyond this many open publications, the one renewed longest ago is aborted.
 const MAX_PUBLICATION_COUNT: usize = 1024;
 /// A share of them, so that one author cannot displace the others.
-const MAX_PUBLICATION_COUNT_PER_AUTHOR: usize = 256;
+pub(super) const MAX_PUBLICATION_COUNT_PER_AUTHOR: usize = 256;
 /// A publication that lasts longer than this many seconds takes the date of its last renewal,
 /// which costs a pass over its new nodes.
 const MAX_DATE_AGE: u64 = 60;

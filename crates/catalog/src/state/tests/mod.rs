@@ -19,6 +19,7 @@ mod elapsed_time;
 mod generations;
 mod limits;
 mod lineage;
+mod lost_pages;
 mod quotas;
 mod scopes;
 mod snapshots;

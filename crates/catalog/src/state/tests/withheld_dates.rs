@@ -191,3 +191,27 @@ fn withheld_dates_never_validate_other_content() {
     }
     assert!(withheld_count as u64 > 30 * seed_count, "{withheld_count}");
 }
+
+/// The settings' date exceeds even a withheld one, so a removed path's epoch is the same in both drafts.
+#[test]
+fn draft_that_is_rebuilt_after_a_change_of_the_settings_records_the_same_epoch() {
+    let mut state = CatalogState::new();
+    for version in 0..5 {
+        state.publish_at("", &format!("a/index={version}"), NOW, 1);
+    }
+    assert!(state.get_withheld_date().is_some());
+    let id = (state.stage_scoped(Some("a"), parse_changes("-a/index"), NOW)).unwrap();
+    let update = ExtensionCommand::UpdateSiteSettings(SettingsUpdate {
+        text: "settings".into(),
+        rules: UrlRules::new(),
+        previous_rules: UrlRules::new(),
+        time: NOW,
+        max_date: u64::MAX,
+    });
+    state.apply(Command::Extension(update)).unwrap();
+    let mut replica = state.reload_snapshot();
+    for state in [&mut state, &mut replica] {
+        state.apply(state.build_commit(id)).unwrap();
+    }
+    assert!(replica.encode_snapshot() == state.encode_snapshot());
+}
