@@ -37,4 +37,4 @@ pub use record::PageHash;
 pub use scrub::PageScrub;
 pub use store::{PageStore, PinnedManifest, SavedManifest, StoreStatistics};
 pub use store_names::{format_store_name, list_stores};
-pub use transfer::Export;
+pub use transfer::{Export, LostPages};

@@ -76,6 +76,8 @@ pub struct PageStore {
     buffer: Mutex<WriteBuffer>,
     /// The pages whose last read has failed.
     pub(crate) unreadable: Mutex<BTreeSet<PageHash>>,
+    /// Those that the last repair has found nowhere.
+    pub(crate) lost: Mutex<Vec<PageHash>>,
     read_count: AtomicU64,
     /// Is asked for the pages that this store cannot read.
     replacement: OnceLock<Arc<PageStore>>,
@@ -89,6 +91,7 @@ impl PageStore {
             collector: Collector::default(),
             buffer: Mutex::default(),
             unreadable: Mutex::default(),
+            lost: Mutex::default(),
             read_count: AtomicU64::new(0),
             replacement: OnceLock::new(),
         })
@@ -253,6 +256,12 @@ impl PageStore {
             !(matches!(self.find_record(*hash), Ok(Some(_))) && self.unreadable.lock().remove(hash))
         });
         hashes
+    }
+
+    /// Lets [`Export::read_surviving_records`](crate::Export::read_surviving_records) omit these pages, and
+    /// no others.
+    pub fn set_lost_pages(&self, hashes: Vec<PageHash>) {
+        *self.lost.lock() = hashes;
     }
 
     /// For when no reader needs them any more. The next failed read lists a page again.

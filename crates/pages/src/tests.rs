@@ -13,7 +13,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Export, HeldPages, PageStore, PagedMap, SavedManifest, batch_lookups, catch_read_error,
+    Export, HeldPages, LostPages, PageStore, PagedMap, SavedManifest, batch_lookups,
+    catch_read_error,
     map::page::{MAX_PAGE_LENGTH, compute_rank},
     read_cached, scan_pages,
 };
@@ -285,7 +286,7 @@ fn manifest_without_its_database_is_refused() {
 /// Returns the copy, and the number of pages that it took.
 fn pull_map(store: &Arc<PageStore>, map: &Map, max_reply_count: usize) -> (io::Result<Map>, usize) {
     let (export, mut reply_count, mut page_count) = (Export::new(map.clone()).unwrap(), 0, 0);
-    let result = store.pull_value(export.get_manifest(), |hashes| {
+    let result = store.pull_value(export.get_manifest(), LostPages::Refused, |hashes| {
         reply_count += 1;
         let records = export.read_records(&hashes[..hashes.len().min(10)])?;
         page_count += records.len();
@@ -323,7 +324,9 @@ fn pull_refuses_a_wrong_record() {
     for reply in [vec![], vec![vec![0, 1, 2].into()]] {
         assert!(
             store
-                .pull_value::<Map>(export.get_manifest(), |_| Ok(reply.clone()))
+                .pull_value::<Map>(export.get_manifest(), LostPages::Refused, |_| Ok(
+                    reply.clone()
+                ))
                 .is_err()
         );
     }
@@ -526,4 +529,51 @@ fn pull_to_unwritable_store_has_bounded_memory() {
     }
     assert!(pull_map(&store, &map, usize::MAX).0.is_err());
     assert!(store.get_statistics().stored_size < 70 << 20);
+}
+
+#[test]
+fn pull_omits_only_pages_that_are_known_to_be_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let saved = open_store(directory.path()).save_value(&create_map(2000, 0));
+    let connection = rusqlite::Connection::open(directory.path().join("pages/pages.sqlite"));
+    let deletion = "DELETE FROM pages WHERE instr(record, ?)";
+    assert_eq!(
+        (connection.unwrap()).execute(deletion, [create_value(1000, 0).as_bytes()]),
+        Ok(1)
+    );
+    let (store, map) = reopen_map(directory.path(), &saved.unwrap().manifest);
+    let (export, receiver) = (Export::new(map).unwrap(), PageStore::create_in_memory());
+    let pull_copy = |lost_pages| {
+        receiver.pull_value::<Map>(export.get_manifest(), lost_pages, |hashes| {
+            export.read_surviving_records(hashes)
+        })
+    };
+    assert!(pull_copy(LostPages::Accepted).is_err());
+    store.set_lost_pages(store.recheck_unreadable_pages());
+    assert!(pull_copy(LostPages::Refused).is_err());
+    let copy = pull_copy(LostPages::Accepted).unwrap();
+    assert_eq!(
+        receiver.recheck_unreadable_pages(),
+        store.recheck_unreadable_pages()
+    );
+    assert!(catch_read_error(|| copy.get(&1000)).is_err());
+    assert_eq!(*copy.get(&0).unwrap(), create_value(0, 0));
+}
+
+/// A connection with SQLite's own index stands for a process of release 0.5.0.
+#[test]
+fn reader_with_mapped_index_sees_later_commits() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    store.save_value(&create_map(2000, 0)).unwrap();
+    let handle = fs::File::open(directory.path().join("pages")).unwrap();
+    handle.lock_shared().unwrap();
+    let connection =
+        rusqlite::Connection::open(directory.path().join("pages/pages.sqlite")).unwrap();
+    for version in 1..5 {
+        let query = "SELECT commits FROM counts";
+        let commit_count = connection.query_row(query, [], |row| row.get(0));
+        assert_eq!(commit_count, Ok(store.get_counts().commit_count as i64));
+        store.save_value(&create_map(2000, version)).unwrap();
+    }
 }

@@ -21,6 +21,14 @@ const MAX_REQUEST_LENGTH: usize = 4096;
 /// A reply takes no further record once it has this many bytes.
 const MAX_REPLY_LENGTH: usize = 8 << 20;
 
+/// What a pull does if the sender has lost a page.
+#[derive(Clone, Copy, PartialEq)]
+pub enum LostPages {
+    Refused,
+    /// The page is then unreadable in the receiver's store too.
+    Accepted,
+}
+
 /// A value's manifest and pages. Creating it writes nothing to a disk.
 pub struct Export {
     manifest: Manifest,
@@ -117,6 +125,15 @@ impl Export {
         take_reply(hashes.iter().map(|hash| self.read_record(*hash)))
     }
 
+    /// Like [`Self::read_records`], with an empty record for each page that is known to be lost. Blocks.
+    pub fn read_surviving_records(&self, hashes: &[PageHash]) -> io::Result<Vec<Bytes>> {
+        let is_lost = |hash| (self.stores.iter()).any(|store| store.lost.lock().contains(hash));
+        take_reply(hashes.iter().map(|hash| match self.read_record(*hash) {
+            Err(_) if is_lost(hash) => Ok(Bytes::new()),
+            result => result,
+        }))
+    }
+
     /// Writes the manifest, and answers the requests of [`PageStore::pull_stream`] until the last. Blocks.
     pub fn serve_stream(&self, mut requests: impl Read, mut output: impl Write) -> io::Result<()> {
         write_message(&mut output, &self.manifest)?;
@@ -184,12 +201,17 @@ impl PageStore {
     pub fn pull_value<T: DeserializeOwned>(
         self: &Arc<Self>,
         manifest: &Manifest,
+        lost_pages: LostPages,
         mut fetch: impl FnMut(&[PageHash]) -> io::Result<Vec<Bytes>>,
     ) -> io::Result<T> {
         let _guard = self.collector.exclude_collections();
         self.pull_pages(manifest.list_roots()?, &mut |hashes| {
             self.limit_buffer()?;
-            fetch(hashes)
+            let records = fetch(hashes)?;
+            match lost_pages == LostPages::Refused && records.iter().any(Bytes::is_empty) {
+                true => Err(io::Error::other("the sender has lost a page")),
+                false => Ok(records),
+            }
         })?;
         self.decode_manifest(manifest)
     }
@@ -200,7 +222,7 @@ impl PageStore {
         mut input: impl Read,
         mut requests: impl Write,
     ) -> io::Result<T> {
-        let value = self.pull_value(&read_message(&mut input)?, |hashes| {
+        let value = self.pull_value(&read_message(&mut input)?, LostPages::Refused, |hashes| {
             self.flush_full_buffer()?;
             write_message(&mut requests, hashes)?;
             read_message(&mut input)
@@ -231,20 +253,27 @@ impl PageStore {
                 return Ok(());
             }
             let records = fetch(&request)?;
-            let received =
-                Vec::from_iter(records.iter().map(|record| PageHash::from_record(record)));
-            if received.is_empty() || !request.starts_with(&received) {
+            let is_expected = |(hash, record): (&PageHash, &Bytes)| {
+                record.is_empty() || PageHash::from_record(record) == *hash
+            };
+            if !(1..=request.len()).contains(&records.len())
+                || !request.iter().zip(&records).all(is_expected)
+            {
                 return Err(describe_invalid_data(
                     "the reply has other pages than the request",
                 ));
             }
             let mut children = Vec::new();
-            for record in &records {
+            for record in records.iter().filter(|record| !record.is_empty()) {
                 children.extend(split_record(record)?.0);
             }
             grow_stack(|| self.pull_pages(children, fetch))?;
             for (hash, record) in request.drain(..records.len()).zip(records) {
-                self.insert_record(hash, record);
+                match record.is_empty() {
+                    // The failed read lists it for repair.
+                    true => drop(self.read_record(hash)),
+                    false => self.insert_record(hash, record),
+                }
             }
         }
     }

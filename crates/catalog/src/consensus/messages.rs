@@ -50,6 +50,8 @@ pub enum Request {
     GetPages(Vec<PageHash>),
     /// After the reply, the origin sends its applied state as a snapshot. Since catalog format 7.
     GetState,
+    /// Succeeds if the origin's disk has the log up to this entry. Since catalog format 8.
+    CheckDurability(Option<LogId>),
 }
 
 /// Keeps the index of a variant that no supported release sends.

@@ -198,6 +198,7 @@ impl Node {
                 hashes = recheck_pages().await;
             }
         }
+        store.set_lost_pages(hashes.clone());
         let state = self.storage.state.clone();
         if Arc::ptr_eq(&store, &state.pages.get_current().store) {
             *repaired_count += initial_count.saturating_sub(hashes.len());

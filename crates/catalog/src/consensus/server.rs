@@ -9,7 +9,8 @@ use openraft::{
 };
 use serde::Serialize;
 use splitkey_link::ServerStream;
-use tokio::net::TcpStream;
+use splitkey_pages::LostPages;
+use tokio::{net::TcpStream, time::timeout};
 
 use super::{
     barrier::serve_probes,
@@ -121,6 +122,11 @@ impl Node {
                 Request::ReserveLogSpace(length) => {
                     send_reply(output, self.reserve_log_space(length).await).await?
                 }
+                Request::CheckDurability(log_id) => {
+                    let write = self.storage.log.wait_until_durable(log_id);
+                    let result = timeout(self.transport.get_request_timeout() / 2, write).await;
+                    send_reply(output, result.map_err(Into::into)).await?
+                }
                 Request::ToLeader(request) => {
                     send_reply(output, Ok(self.handle_leader_request(request).await)).await?
                 }
@@ -145,14 +151,16 @@ impl Node {
         applied.progress.history.has_prefix(log_id)
     }
 
-    fn is_voter(&self, node_id: NodeId) -> bool {
+    /// A learner must not be promoted without its disk, and a leader checks that only since catalog format 8.
+    fn may_skip_disk(&self, node_id: NodeId) -> bool {
         let applied = self.storage.state.get_applied();
-        (applied.progress.membership.voter_ids()).any(|voter| voter == node_id)
+        applied.catalog.get_format_version() >= FormatVersion::EIGHTH
+            || (applied.progress.membership.voter_ids()).any(|voter| voter == node_id)
     }
 
-    /// A learner must not pass for caught up, so only a voter acknowledges `log_id` without its disk.
-    async fn wait_unless_voter(&self, node_id: NodeId, log_id: Option<LogId>) {
-        if !self.is_voter(node_id) {
+    /// Precedes the acknowledgement of the applied entry `log_id`.
+    async fn wait_for_required_write(&self, node_id: NodeId, log_id: Option<LogId>) {
+        if !self.may_skip_disk(node_id) {
             self.storage.log.wait_until_durable(log_id).await;
         }
     }
@@ -167,7 +175,7 @@ impl Node {
         let (vote, leader_commit) = (request.vote, request.leader_commit);
         let acknowledge_applied = async |log_id: Option<LogId>| {
             let result = submit_heartbeat(&raft, vote, leader_commit).await?;
-            self.wait_unless_voter(node_id, log_id).await;
+            self.wait_for_required_write(node_id, log_id).await;
             anyhow::Ok(AppendReply::from(result.map(|_| log_id)))
         };
         if request.entries.is_empty() && self.has_applied(request.prev_log_id) {
@@ -181,7 +189,7 @@ impl Node {
         let write_entries = async {
             let result = raft.append_entries(request).await?;
             if let Ok(log_id) = result
-                && !(self.has_applied(log_id) && self.is_voter(node_id))
+                && !(self.has_applied(log_id) && self.may_skip_disk(node_id))
             {
                 self.storage.log.wait_until_durable(log_id).await;
             }
@@ -191,7 +199,7 @@ impl Node {
         let wait_for_commit = async {
             loop {
                 tokio::time::sleep(self.config.election_timeout).await;
-                if self.is_voter(node_id) && self.has_applied(last_log_id) {
+                if self.may_skip_disk(node_id) && self.has_applied(last_log_id) {
                     break;
                 }
             }
@@ -242,10 +250,10 @@ impl Node {
             IncarnationRequest::InstallSnapshot(vote) => {
                 let applied;
                 let store = self.storage.state.pages.get_current().store;
-                (applied, stream) = receive_state(stream, store).await?;
+                (applied, stream) = receive_state(stream, store, LostPages::Accepted).await?;
                 let log_id = applied.progress.log_id;
                 let reply = self.install_snapshot(&raft, vote, applied).await;
-                self.wait_unless_voter(node_id, log_id).await;
+                self.wait_for_required_write(node_id, log_id).await;
                 send_reply(&mut stream, reply).await?
             }
         }

@@ -5,7 +5,7 @@ use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use splitkey_pages::{Export, PageHash, PageStore};
+use splitkey_pages::{Export, LostPages, PageHash, PageStore};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     runtime::Handle,
@@ -57,7 +57,8 @@ pub async fn send_state<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static>
         while let Some(export) = &export
             && let hashes @ [_, ..] = &receive_message::<_, Vec<PageHash>>(&mut connection)?[..]
         {
-            Handle::current().block_on(connection.send_message(&export.read_records(hashes)?))?;
+            Handle::current()
+                .block_on(connection.send_message(&export.read_surviving_records(hashes)?))?;
         }
         Ok(connection)
     };
@@ -68,6 +69,7 @@ pub async fn send_state<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static>
 pub async fn receive_state<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     mut connection: Connection<Stream>,
     store: Arc<PageStore>,
+    lost_pages: LostPages,
 ) -> io::Result<(Applied, Connection<Stream>)> {
     let receive = move || {
         let applied = match read_snapshot(SyncIoBridge::new(connection.read_unframed()))? {
@@ -75,7 +77,7 @@ pub async fn receive_state<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'stat
                 Applied::from_snapshot(progress, catalog)
             }
             (progress, SnapshotContent::Paged(manifest)) => {
-                let stored = store.pull_value(&manifest, |hashes| {
+                let stored = store.pull_value(&manifest, lost_pages, |hashes| {
                     Handle::current().block_on(connection.send_message(&hashes))?;
                     receive_message::<_, Vec<Bytes>>(&mut connection)
                 })?;

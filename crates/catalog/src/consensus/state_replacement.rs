@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use splitkey_link::{Endpoint, wait_for_tick};
-use splitkey_pages::catch_read_error;
+use splitkey_pages::{LostPages, catch_read_error};
 
 use super::{
     messages::Request,
@@ -78,7 +78,16 @@ impl Node {
             connection.receive_reply::<()>().await
         };
         run_with_timeout(self.transport.get_request_timeout(), request).await?;
-        let applied = Arc::new(receive_state(connection, store.clone()).await?.0);
+        // The damaged store, which this copy ends, may have the last copy of a page.
+        let lost_pages = match state.pages.is_replacing() {
+            true => LostPages::Refused,
+            false => LostPages::Accepted,
+        };
+        let applied = Arc::new(
+            receive_state(connection, store.clone(), lost_pages)
+                .await?
+                .0,
+        );
         save_state(applied.catalog.to_stored_state()).await?;
         let log_id = applied.progress.log_id.context("it is empty")?;
         let check_position = || {

@@ -340,3 +340,34 @@ async fn origin_replaces_a_damaged_database() {
         wait_for_files(&cluster, index, |_| 0).await;
     }
 }
+
+/// openraft's queue for the state machine filled up, and Raft then could not be stopped for the copy.
+#[tokio::test]
+async fn origin_copies_a_later_state_although_many_commits_wait_for_it() {
+    let mut cluster = create_cluster(3).await;
+    cluster.stop_origins([2]).await;
+    publish_files(&cluster, DAMAGED_INDEX..DAMAGED_INDEX + 1, 1).await;
+    (0..3).for_each(|index| damage_page(&cluster, index, "DELETE FROM pages"));
+    // Each copy fails while its snapshot's pages cannot be written.
+    let connection = rusqlite::Connection::open(get_database_path(&cluster, 2)).unwrap();
+    let trigger =
+        "CREATE TRIGGER failure BEFORE UPDATE ON counts BEGIN SELECT zeroblob(1 << 40); END";
+    connection.execute_batch(trigger).unwrap();
+    cluster.start_origins([2]).await;
+    let leader = cluster.get_catalog(cluster.find_leader().await);
+    wait_until("the origin has a leader", async || {
+        cluster
+            .get_catalog(2)
+            .subscribe_cluster()
+            .borrow()
+            .leader
+            .is_some()
+    })
+    .await;
+    for _ in 0..3000 {
+        let propose_command = async || leader.propose(Command::ReleaseDate(0)).await.is_ok();
+        wait_until("the command commits", propose_command).await;
+    }
+    connection.execute_batch("DROP TRIGGER failure").unwrap();
+    wait_for_files(&cluster, 2, |index| u64::from(index == DAMAGED_INDEX)).await;
+}

@@ -23,6 +23,7 @@ use super::{
         Member, Membership, NodeId, RaftMetrics, StoredMembership, get_name, get_newest_members,
     },
 };
+use crate::state::FormatVersion;
 
 /// A learner that is more entries behind the leader than this is not promoted.
 const MAX_PROMOTION_LAG: u64 = 64;
@@ -241,14 +242,61 @@ impl Node {
         }
     }
 
+    /// A learner acknowledges the entries that it has applied even if its disk refuses them.
+    async fn has_durable_log(&self, metrics: &RaftMetrics, node_id: NodeId) -> bool {
+        let version = self
+            .storage
+            .state
+            .get_applied()
+            .catalog
+            .get_format_version();
+        let member = metrics.membership_config.get_node(&node_id);
+        let Some(member) = member.filter(|_| version >= FormatVersion::EIGHTH) else {
+            return true;
+        };
+        let matched = (metrics.replication.as_ref()).and_then(|matched| *matched.get(&node_id)?);
+        let (request, timeout) = (
+            Request::CheckDurability(matched),
+            self.transport.get_request_timeout(),
+        );
+        (self
+            .transport
+            .call::<()>(&member.endpoint, &request, timeout)
+            .await)
+            .is_ok()
+    }
+
+    /// Like [`plan_voter_change`], without the learners whose disks lack what they have acknowledged.
+    async fn plan_durable_voters(
+        &self,
+        metrics: &RaftMetrics,
+        leaving_name: Option<&str>,
+    ) -> Option<Membership> {
+        let (current, mut unwritable_ids) = (metrics.membership_config.membership(), Vec::new());
+        'plan: loop {
+            let get_health = |node_id| match unwritable_ids.contains(&node_id) {
+                true => Health::Behind,
+                false => self.get_health(metrics, node_id, self.config.voter_replacement_timeout),
+            };
+            let next = plan_voter_change(current, leaving_name, get_health)?;
+            for node_id in Vec::from_iter(next.voter_ids()) {
+                if current.voter_ids().all(|voter| voter != node_id)
+                    && !self.has_durable_log(metrics, node_id).await
+                {
+                    unwritable_ids.push(node_id);
+                    continue 'plan;
+                }
+            }
+            return Some(next);
+        }
+    }
+
     /// Takes one step toward the best voters. Returns whether there was one to take.
     async fn change_voters(&self, raft: &Raft, metrics: &RaftMetrics) -> anyhow::Result<bool> {
         let current = metrics.membership_config.membership();
         let leaving_origin = self.leaving_origin.lock().clone();
-        let get_health =
-            |node_id| self.get_health(metrics, node_id, self.config.voter_replacement_timeout);
         let leaving_name = leaving_origin.as_ref().map(|(name, _)| name.as_str());
-        let Some(next) = plan_voter_change(current, leaving_name, get_health) else {
+        let Some(next) = self.plan_durable_voters(metrics, leaving_name).await else {
             if current.voter_ids().all(|voter| voter != metrics.id) {
                 self.transfer_leadership().await;
             }
