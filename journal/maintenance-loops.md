@@ -62,7 +62,7 @@ The loss of the quorum stops every loop that proposes or deletes.
 | Disk monitors | A disk | Each has a thread of its own, and opens it again every 2 s |
 | Lease renewals, announcements of space and faults | An origin | The requests run together, each with a timeout |
 
-The last two tables are from reading the code. Cases cover the first four rows of the first table and the first row of the second.
+Cases put faults into takedowns, garbage, repacking, orphans and delegation. The other rows are from reading the code, and no case covers the changes to expiry and the audit.
 
 ## Who does the work
 
@@ -101,4 +101,14 @@ If the redaction fails for 20 s, the pack is deleted: the takedown outranks the 
 
 ## Measurements
 
-MEASUREMENTS
+Seconds from the end of `splitkey takedown` until the content has left SeaweedFS, three times each, with three origins on one busy machine. The new code is a development build.
+Both look for takedowns once a second, which explains the spread. A site's first takedown now waits for two such ticks.
+
+| Files of the site | Content | Release 0.5.0 | Now |
+|---|---|---|---|
+| 10,000 | 1 MiB | 0.12, 0.17, 0.94 | 0.22, 0.97, 1.71 |
+| 10,000 | 4 KiB in a pack of 101 files | 0.17, 0.54, 0.86 | 0.27, 0.49, 0.97 |
+| 100,000 | 1 MiB | 0.17, 0.67, 0.98 | 0.21, 0.86, 1.31 |
+| 100,000 | 4 KiB in a pack of 101 files | 0.24, 0.49, 0.96 | 0.27, 0.43, 1.02 |
+
+Each takedown still reads the members of every object, as before, which was not measured on a larger site.
