@@ -37,3 +37,44 @@ A publish of 100 files into a tree of 10 million read all of it, and held about 
 | The import | 130 | 5,794 |
 
 The scan became slower: it waits for each batch's hashes and count of copies before it reads the next. An import still holds its whole plan, so a larger one goes in parts.
+
+## Lists that cannot be trusted
+
+Release 0.5.0 took rsync's output as fact. It is none: an interrupted rsync makes changes that it never prints (W600), a log file omits modes (W601), an old list
+deletes what is back (L606), and every list is relative to the source, which a rollback or a restore has left (W618). Each earlier repair had added a special case.
+
+Now `--itemized-from` means a full publish with `--delete`, and the list only saves the scan if three things are proved:
+
+| Claim | Evidence |
+|---|---|
+| The list has every change of the source | It is one run between `# begin`, which the job syncs before rsync starts, and `# end`, which it writes after exit code 0 |
+| The site equalled the source before that run | A record in the cache directory, deleted at the start of each publish and written after its commit. The origin lists the later generations, and all must be expiries |
+| The source has not changed since | Written paths exist, deleted ones do not, and no new mode or hard link affects an unlisted path |
+
+The record has the publish's base generation as well as its number: a rollback can commit between them, beside a publish without changes.
+
+| Rejected | Why |
+|---|---|
+| Always comparing everything | It is the simplest, and rsync walks the tree anyway. But it takes ten times as long at 200,000 files, and conflicts with every other command of the archive |
+| rsync's closing line from `--stats` as the evidence | An interrupted run followed by a complete one looks like one run. With `-v` there is an opening line, but a power loss can drop it |
+| Adding the difference between the recorded generation and the current one to the list | It is empty after another host's publish and a rollback to that generation |
+| A flag in the catalog, set by a rollback | It needs a new format, and says nothing of a restore or of a lost list |
+| Refusing a doubtful list | The job keeps it, so it would stop until an operator came |
+| Deleting only listed paths in the full comparison | The files that a rollback has brought back would stay for good. The price is that a job deletes what another directory has published in the same archive, as a full publish does. It warns of each such path |
+| A full comparison for `--files-from` | The list may be all that its user allows to be published ([W761](bugs/w761-plain-list-does-not-repeat-lost-lists.md)) |
+| A full comparison whenever a list deletes three files, for the guard | Nearly every update of a mirror does |
+
+The guard's tests only get easier to pass as more remaining files are known. So a list reads pages of the catalog, innermost directories first, until the tests pass or the prefix is complete.
+A directory that the source lacks counts as gone, not as an empty mount point, because lists of removed files rarely name it.
+
+A wrong guess: B231's check that the directory equals the site in all unlisted paths told a wrong directory from an interrupted rsync. An interrupted rsync causes such differences too. The guard now has that job, as in a full publish.
+
+70 changed and 30 deleted files, with `--delete-after`. Development builds, ext4, one origin, 32 cores at a load of about 50; seconds, the range of four alternating runs.
+
+| Publish | 20,000 files, before | After | 200,000 files, before | After |
+|---|---|---|---|---|
+| rsync's list with marks | 0.05 to 0.06 | 0.04 to 0.06 | 0.06 to 0.09 | 0.05 to 0.10 |
+| rsync's list without marks | 0.05 to 0.06 | 0.10 to 0.15 | 0.05 to 0.14 | 0.55 to 0.93 |
+| `--files-from` and `--remove-from` | 0.05 to 0.06 | 0.04 to 0.05 | 0.06 to 0.07 | 0.05 to 0.10 |
+| No list | 0.12 to 0.15 | 0.10 to 0.11 | 0.61 to 0.95 | 0.59 to 1.08 |
+| The import (one run), which now syncs each file ([W609](bugs/w609-hash-cache-hides-change.md)) | 0.25 | 0.57 | 2.5 | 6.0 |

@@ -7,3 +7,4 @@
 - **Fix:** if every absent path is listed as new, the publisher plans a full publish, and commits it only if the list names each of its changes. A wrong directory differs elsewhere too.
 - **What remains:** the refusal stays while the site has any unlisted difference, such as another job's paths that are not excluded. That run costs a full scan.
 - **Test:** `B231`, with four wrong directories. Its first form published at `/`, beside a file that the directory lacked, which is what a lost mount looks like.
+- **Replaced** by the fix of [W600](w600-interrupted-rsync-hides-changes.md): the publish is a full one, with the deletion guard, and the test's wrong directories are those that the guard refuses.

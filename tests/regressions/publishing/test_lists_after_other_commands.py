@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from regressions.support.case import log_line
+from regressions.support.case import log_line, require_condition
 from regressions.support.cluster import MIB, start_command, write_files
 from regressions.support.commands import get_generation, restore_site, run_checked
 from regressions.support.disks import get_blob_path
@@ -96,6 +96,7 @@ def test_older_removal_list_keeps_republished_file(cluster, tmp_path):
 
 @pytest.mark.bug("W761", xfail=True)
 def test_plain_list_after_restore_repeats_lost_lists(cluster, tmp_path):
+    """A restore loses the paths of earlier `--files-from` lists, and the next one only warns."""
     source, list_path = tmp_path / "source", tmp_path / "list"
     for name in ("first", "lost", "last"):
         if name == "lost":
@@ -105,5 +106,5 @@ def test_plain_list_after_restore_repeats_lost_lists(cluster, tmp_path):
         write_files(source, {name: b"content"})
         list_path.write_text(name)
         result = run_checked(cluster, "publish", source, "--files-from", list_path)
-    print(result.output)
+    require_condition("may have undone earlier lists" in result.output, result.output)
     assert fetch_when_available(cluster, "/lost")[0] == 200

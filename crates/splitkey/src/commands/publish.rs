@@ -262,9 +262,9 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             lost_mount_points: mount_points.record_scan(&scanner, directories),
         };
         // A list can empty the directory, if --max-delete confirms that.
+        let may_be_empty = is_partial || (has_list && arguments.max_delete.is_some());
         if deletion != Deletion::Never
-            && !is_partial
-            && !(has_list && arguments.max_delete.is_some())
+            && !may_be_empty
             && !directories.iter().any(|directory| directory.has_files())
         {
             return Err(PublishError::InvalidRequest(format!(
