@@ -4,6 +4,7 @@ import concurrent.futures
 import dataclasses
 import json
 import random
+import re
 import shutil
 import tempfile
 from collections.abc import Callable
@@ -100,10 +101,13 @@ def check_archives(site: Site, history: History, seed: int, step_count: int) -> 
             history.record_event(f"{command.arguments[0]} exited with {result.returncode}", description=description)
             assert result.returncode != 4, description
             if result.returncode == 0:
-                confirmed.append((json.loads(result.stdout)["generation"], command))
-        for generation, command in sorted(confirmed, key=lambda item: item[0]):
+                spared = tuple(f"{name}/" for name in re.findall(r"/(\S+) is another job's archive", result.stderr))
+                confirmed.append((json.loads(result.stdout)["generation"], command, spared))
+        for generation, command, spared in sorted(confirmed, key=lambda item: item[0]):
             history.check_condition(generation > max(trees), "archives", f"generation {generation} is confirmed twice")
-            trees[generation] = command.apply_to(trees[max(trees)])
+            # Each publish has a source of its own, so an inner archive is another job's while its history shows that.
+            kept = {path: content for path, content in trees[max(trees)].items() if path.startswith(spared)}
+            trees[generation] = kept | command.apply_to(trees[max(trees)])
         if step % RESTART_INTERVAL == 0:
             origin = generator.choice(site.origins)
             site.kill_node(origin)

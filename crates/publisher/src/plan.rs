@@ -60,6 +60,8 @@ pub struct Plan {
     pub(super) compared_paths: Vec<CatalogPath>,
     /// The outermost paths that `changes` withdraw because they have become private.
     pub(super) private_paths: Vec<CatalogPath>,
+    /// The archives of other jobs in which paths stay only for that reason.
+    pub(super) spared_archives: BTreeSet<CatalogPath>,
     /// Replaces the description in the `PublishRequest`.
     pub description: Option<String>,
     /// Replaces the prefix in the `PublishRequest`, which it must contain.
@@ -97,6 +99,16 @@ impl Plan {
         }
         removed.sort_by(|left, right| left.0.cmp(&right.0));
         self.changes.splice(0..0, convert_to_removals(removed));
+    }
+
+    /// Call it only for the last attempt's plan.
+    pub(super) fn report_spared_archives(&self) {
+        report_paths(self.spared_archives.iter(), |archive| {
+            format!(
+                "{archive} is another job's archive, so nothing in it is deleted; --exclude hides this warning, and \
+                 `splitkey archives remove {archive}` gives its paths to this job"
+            )
+        });
     }
 
     /// Returns the changes that give the omitted paths `expiry`.
@@ -259,7 +271,8 @@ impl Planner<'_> {
             return Err(PublishError::InvalidRequest(message.into()));
         }
         check_replaceable(&removed, scanner)?;
-        check_foreign_archives(&plan, &removed, &spared_archives, &foreign)?;
+        plan.spared_archives = spared_archives;
+        check_foreign_archives(&plan, &removed, &foreign)?;
         for (path, entry) in absent.iter().chain(&removed) {
             (scanner.check_legacy_match(path, entry.content == Content::Directory))
                 .map_err(PublishError::Local)?;
@@ -386,16 +399,15 @@ struct OmittedPaths {
     kept_expiries: BTreeMap<CatalogPath, PathExpiry>,
     /// See [`Plan::private_paths`].
     private_paths: Vec<CatalogPath>,
-    /// The archives of other jobs in which paths stay only for that reason.
+    /// See [`Plan::spared_archives`].
     spared_archives: BTreeSet<CatalogPath>,
 }
 
-/// Fails if `plan` replaces a directory with another job's archive, or writes into one that it has `spared`. That write
+/// Fails if `plan` replaces a directory with another job's archive, or writes into one that it has spared. That write
 /// would become the archive's last publish, and this job would delete the rest once the history had expired.
 fn check_foreign_archives(
     plan: &Plan,
     replaced: &[PathEntry],
-    spared: &BTreeSet<CatalogPath>,
     foreign: &ForeignArchives,
 ) -> Result<()> {
     let mut written = plan.changes.iter().filter_map(Change::get_path);
@@ -404,7 +416,8 @@ fn check_foreign_archives(
         .or_else(|| {
             written.find_map(|path| {
                 let archive = foreign.find_containing(path)?;
-                (archive != path && spared.contains(archive)).then_some((path, archive))
+                (archive != path && plan.spared_archives.contains(archive))
+                    .then_some((path, archive))
             })
         });
     if let Some((path, archive)) = conflict {
@@ -413,12 +426,6 @@ fn check_foreign_archives(
              changed. Leave it to that job with --exclude, or take it over with `splitkey archives remove {archive}`"
         )));
     }
-    report_paths(spared.iter(), |archive| {
-        format!(
-            "{archive} is another job's archive, so nothing in it is deleted; --exclude hides this warning, and \
-             `splitkey archives remove {archive}` gives its paths to this job"
-        )
-    });
     Ok(())
 }
 
@@ -511,7 +518,14 @@ fn classify_omitted(
                 reason => reason,
             },
         };
+        // If this job has published the archive last, the secret may be its own.
+        let is_own_secret = || {
+            matches!(reason, Some(SkipReason::Secret { .. }))
+                && (archives.find_containing(&path))
+                    .is_some_and(|archive| !archives.is_published_below(archive, scanner.prefix))
+        };
         if let Some(archive) = foreign.find_containing(&path)
+            && !is_own_secret()
             && reason.is_none_or(SkipReason::is_confidential)
             && !is_named_by_command(&path, archive, &reasons, scanner)
         {

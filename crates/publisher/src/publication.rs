@@ -211,6 +211,7 @@ impl Publication<'_> {
                 self.request.description = description;
             }
             if self.options.dry_run {
+                plan.report_spared_archives();
                 plan.changes
                     .extend(plan.create_expiry_changes(PathExpiry::Delay(1)));
                 return print_changes(&plan.changes, self.options.json)
@@ -222,6 +223,7 @@ impl Publication<'_> {
             }
             let new_generation = self.commit_plan(id, &mut plan).await?;
             self.opened_ids.retain(|opened| *opened != id);
+            plan.report_spared_archives();
             let confirmation = Confirmation {
                 generation: new_generation,
                 uploaded_count: self.uploaded_count.load(Ordering::Relaxed),

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from regressions.support.case import log_line, require_condition
-from regressions.support.cluster import MIB, start_command, write_files
+from regressions.support.cluster import BINARY, MIB, Cluster, get_release_binary, start_command, write_files
 from regressions.support.commands import get_generation, restore_site, run_checked
 from regressions.support.disks import get_blob_path
 from regressions.support.http_client import fetch_when_available, get_response, get_response_status
@@ -52,6 +52,21 @@ def test_list_is_trusted_until_its_archive_changes(cluster, tmp_path):
     assert not run_job(job)
     assert get_response(cluster, "/debian/withdrawn")[2] == WITHDRAWN
     assert get_response_status(cluster, "/debian/security/a") == 200
+
+
+@pytest.mark.bug("W618", "--previous-origin")
+def test_no_list_is_trusted_at_an_origin_of_release_0_5(tmp_path):
+    with Cluster(binary=get_release_binary("SPLITKEY_0_5")) as cluster:
+        cluster.program = BINARY
+        upstream, list_path = tmp_path / "upstream", tmp_path / "list"
+        job = RsyncJob(cluster, f"{upstream}/")
+        for content in (b"1", b"22"):
+            write_files(upstream, {"index": content})
+            assert not run_job(job)
+        write_files(job.source, {"index": b"333"})
+        list_path.write_text("index")
+        run_checked(cluster, "publish", job.source, "--prefix=/debian", "--files-from", list_path)
+        assert get_response(cluster, "/debian/index")[2] == b"333"
 
 
 @pytest.mark.bug("W618", "--files-from")

@@ -49,12 +49,14 @@ def test_inner_archive_stays_whatever_the_outer_source_has_there(cluster, tmp_pa
 
     def check_publish(expected_exit_code, *options):
         result = cluster.run_command("publish", mirror, "--max-delete=100", *(options or ["--delete"]))
-        statuses = [get_response_status(cluster, f"/pub/docs/{name}") for name in ("page", ".htaccess")]
-        assert (result.returncode, statuses) == (expected_exit_code, [200, 200]), result.output
+        status = get_response_status(cluster, "/pub/docs/page")
+        assert (result.returncode, status) == (expected_exit_code, 200), result.output
 
     check_publish(0)
+    assert get_response_status(cluster, "/pub/docs/.htaccess") == 200
     write_files(mirror, {"pub/docs/README": b"changed"})
     check_publish(1)
+    # Without a deletion, the write succeeds and becomes the archive's last publish.
     check_publish(0, "--checksum")
     check_publish(0)
     (mirror / "pub").chmod(0o700)

@@ -37,6 +37,7 @@ def test_confirmation_has_wrong_scope():
         if "--symlink" in ARGUMENTS:
             if not IS_CONTROL:
                 cluster.publish_files({"package": b"old"}, "--prefix", "/current")
+                run_checked(cluster, "remove", "/current")
             (unchanged_source / "current").symlink_to("hello.txt")
             (changed_source / "current").symlink_to("debian/v2")
             (changed_source / "debian").mkdir()
