@@ -171,14 +171,13 @@ impl Zone {
     /// Returns `name` if it or a name below it has a record, and otherwise the wildcard that
     /// stands for it (RFC 4592, section 3.3.1). `name` must be in the zone.
     fn find_owner(&self, name: &Name) -> Option<Name> {
-        let exists = |name: &Name| {
-            (self.records.iter().map(|record| &record.name))
-                .chain(&self.hostnames)
-                .any(|owner| name.zone_of(owner))
+        let owners = || (self.records.iter().map(|record| &record.name)).chain(&self.hostnames);
+        let exists = |name: &Name| owners().any(|owner| name.zone_of(owner));
+        let count_common_labels = |owner: &Name| {
+            let pairs = owner.iter().rev().zip(name.iter().rev());
+            (pairs.take_while(|(left, right)| left.eq_ignore_ascii_case(right))).count()
         };
-        let mut ancestors =
-            std::iter::successors(Some(name.clone()), |name| Some(name.base_name()));
-        let closest_encloser = ancestors.find(exists)?;
+        let closest_encloser = name.trim_to(owners().map(count_common_labels).max()?);
         if closest_encloser == *name {
             return Some(closest_encloser);
         }

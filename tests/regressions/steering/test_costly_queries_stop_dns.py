@@ -59,8 +59,8 @@ def send_queries(port, query, queries_per_second):
             time.sleep(BATCH_INTERVAL)
 
 
-@pytest.mark.bug("X711", "pointers", xfail=True)
-@pytest.mark.bug("X711", "labels", xfail=True)
+@pytest.mark.bug("X711", "pointers")
+@pytest.mark.bug("X711", "labels")
 def test_costly_queries_stop_dns():
     query, rate = (create_pointer_query(), 10) if "pointers" in ARGUMENTS else (create_label_query(), 5000)
     with Cluster(edge_count=2, origin_settings=["concentrate_load=true"]) as cluster:
