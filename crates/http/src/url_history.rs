@@ -16,6 +16,8 @@ use super::{
 
 /// URLs that are examined for one request before its URL counts as changed.
 const MAX_URL_COUNT: usize = 32;
+/// The same for the bytes of their paths, so that a path of over 1 KiB has fewer.
+const MAX_TOTAL_PATH_LENGTH: usize = 32 << 10;
 
 /// Every rule counts as if it had been in force together with every other. That can only make an
 /// unchanged URL look changed.
@@ -39,6 +41,14 @@ pub(super) struct UrlHistory {
     pub has_unexamined_targets: bool,
 }
 
+/// Like [`iterate_prefixes`], but ends below the deepest rule, however many components a request has.
+fn iterate_rule_prefixes<'a>(
+    state: &CatalogState,
+    path: &'a [u8],
+) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+    iterate_prefixes(path).take_while(|(prefix, _)| state.has_url_rule_with_prefix(prefix))
+}
+
 /// A URL to which the examined one has led.
 #[derive(Clone, PartialEq)]
 pub(super) struct VisitedUrl {
@@ -57,7 +67,7 @@ impl VisitedUrl {
     /// `u64::MAX` to a date after all that the path has held. So content that counts once always does.
     fn find_hiding_date(&self, state: &CatalogState, catalog_path: &[u8]) -> u64 {
         let mut hidden_periods = Vec::new();
-        for (prefix, rest) in iterate_prefixes(&self.path) {
+        for (prefix, rest) in iterate_rule_prefixes(state, &self.path) {
             let periods = (state.iterate_rule_periods(prefix))
                 .filter(|period| period.rule.matches_host(&self.host));
             hidden_periods.extend(periods.filter_map(|RulePeriod { rule, dates, .. }| {
@@ -126,6 +136,7 @@ impl UrlHistory {
             link_length: path.len(),
             is_catalog_only: false,
         }];
+        let max_url_count = MAX_URL_COUNT.min(MAX_TOTAL_PATH_LENGTH / path.len().max(1));
         let mut url_index = 0;
         while let Some(url) = urls.get(url_index).cloned() {
             for MatchedRedirect {
@@ -136,7 +147,7 @@ impl UrlHistory {
             {
                 let is_catalog_only =
                     url.is_catalog_only || (is_exact && rest.len() + redirect_length > path.len());
-                if urls.len() + history.external_urls.len() >= MAX_URL_COUNT {
+                if urls.len() + history.external_urls.len() >= max_url_count {
                     history.has_unexamined_targets = true;
                     if !is_catalog_only {
                         // The target's own rules may have changed later.
@@ -202,7 +213,7 @@ impl UrlHistory {
         };
         (self.catalog_paths).extend(state.iterate_undated_roots(host).map(to_catalog_path));
         let mut redirects = Vec::new();
-        for (prefix, rest) in iterate_prefixes(path) {
+        for (prefix, rest) in iterate_rule_prefixes(state, path) {
             let directory_path = path.get(..=prefix.len());
             let rules = ([Some(prefix), directory_path].into_iter().flatten())
                 .flat_map(|key| state.iterate_url_rules(key, end_date))

@@ -42,7 +42,7 @@ async def run_rounds(cluster):
     return response_count
 
 
-@pytest.mark.bug("X712", xfail=True)
+@pytest.mark.bug("X712")
 def test_long_path_is_slow_at_moved_redirect():
     with Cluster(origin_settings=["concentrate_load=true", "admission.uplink_megabits_per_second=2500"]) as cluster:
         cluster.publish_files({f"releases/{index}/a.iso": bytes([index]) * 100 for index in range(RELEASE_COUNT)})

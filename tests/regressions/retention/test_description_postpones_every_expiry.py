@@ -37,7 +37,7 @@ def commit_directory(connection, index):
     call_route("commit", publication_id + encode_integers(1) + encode_bytes(DESCRIPTION))
 
 
-@pytest.mark.bug("X703", xfail=True)
+@pytest.mark.bug("X703")
 def test_description_postpones_every_expiry():
     with ConsensusCluster(origin_settings=["concentrate_load=true"]) as cluster:
         cluster.publish_files({"index": b"1", "old.deb": b"old"}, "--prefix", "/debian")

@@ -40,7 +40,7 @@ async def request_image(cluster, edge):
         require_condition(status == 200, f"the request with the other Host got {status}")
 
 
-@pytest.mark.bug("X713", xfail=True)
+@pytest.mark.bug("X713")
 def test_long_host_disables_test_downloads():
     with Cluster(edge_count=2, origin_settings=["concentrate_load=true"]) as cluster:
         cluster.publish_files({"image": create_content(1, MIB)})

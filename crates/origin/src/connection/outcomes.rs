@@ -433,7 +433,7 @@ fn create_sample_file(request: &Request, response: &Response) -> Option<SampleFi
         response.status,
         StatusCode::OK | StatusCode::PARTIAL_CONTENT
     ) && path.starts_with('/')
-        && path.len() <= MAX_SAMPLE_PATH_LENGTH;
+        && path.len() + request.get_host().len() <= MAX_SAMPLE_PATH_LENGTH;
     is_usable.then(|| SampleFile {
         length: blob.size,
         host: request.get_host().to_owned(),

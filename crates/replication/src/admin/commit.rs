@@ -19,7 +19,10 @@ use splitkey_link::PeerIdentity;
 use tokio::{sync::Mutex, time::sleep};
 
 use super::{Replicator, Reply, RequestError, admission::Admission};
-use crate::clock::{TimeBounds, read_time_bounds};
+use crate::{
+    clock::{TimeBounds, read_time_bounds},
+    expiry::REMOVAL_DESCRIPTION,
+};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
@@ -115,6 +118,10 @@ impl CommitBuilder {
                 ..CommitLimits::default()
             },
         };
+        // The leader recognizes its own removals by their description.
+        if peer.is_some() && request.description == REMOVAL_DESCRIPTION {
+            request.description.insert_str(0, "publish: ");
+        }
         // A loss of history uses up the whole lead, so even a first change would have its date withheld.
         // Concurrent commits share this wait.
         if state.get_history_loss_date() > self.time.earliest

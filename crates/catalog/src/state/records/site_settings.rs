@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Bound, Range},
     sync::Arc,
 };
 
@@ -130,6 +130,13 @@ impl CatalogState {
             let mut dates = self.get_addition_dates(path, rule)?.into_iter();
             Some((rule, dates.rfind(|date| *date < end_date)?))
         })
+    }
+
+    /// Tells whether the path of any current or former rule starts with the bytes of `prefix`.
+    pub fn has_url_rule_with_prefix(&self, prefix: &[u8]) -> bool {
+        let rules = &self.records.settings.history.rules_by_path;
+        let mut later_rules = rules.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        (later_rules.next()).is_some_and(|(path, _)| path.starts_with(prefix))
     }
 
     pub fn iterate_all_rule_periods(&self) -> impl Iterator<Item = RulePeriod<'_>> {
