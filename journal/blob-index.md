@@ -19,6 +19,9 @@ An update is `count(new) - count(old)` for *any* two states. It compares trees a
 with an older state need no case of their own. It relies on an archive's last version being part of the current tree. A review suggested counting that
 difference too, which would compare every archive after each commit; the seeded test checks the assumption against a scan instead.
 
+It also follows from `append_generation`. Every change, the naming of an archive included, is within its publication's prefix. The commit extracts anew each archive within that prefix and the prefix's owner, and every enclosing
+archive if one has begun or ended. No other archive has a changed path. An expiry never takes the last version's content, and a last version without content counts all files of the previous one.
+
 ## Where it is stored
 
 | Option | Result |

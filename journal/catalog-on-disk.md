@@ -34,9 +34,47 @@ pages split at 512 entries, and only that sharing is lost. A page of at most 384
 Speed did not decide. An origin must keep serving on a disk that refuses writes, and the process that a restart in place has replaced must keep reading.
 By its documentation, redb refuses all work after one I/O error until it is reopened, and may panic on a damaged file. fjall compacts in the background and
 admits one process. SQLite's write-ahead log has neither problem. It had one of its own: the first connection writes the log's index, so
-on a full disk the database does not open. Readers then keep that index in memory (`readonly_shm`).
+on a full disk the database does not open. That index is now [on the heap](#the-logs-index).
 
 An append-only file with offsets in the pointers would need no index and one read per page. It was not built: it is a store of our own.
+
+## The log's index
+
+SQLite maps the index of its write-ahead log from a file, so a disk error was SIGBUS (X613). A replaced process, perhaps of 0.5.0, reads the same database for up to an hour. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A rollback journal | A commit blocks readers, and after a failed one nothing can be read until the disk takes writes |
+| The `unix-excl` VFS | Admits one process, and no read-only connection |
+| The index in `/dev/shm` | 0.5.0 and `sqlite3` would use another index without noticing, and that directory can be full or private too |
+| A handler that remaps the page | A checkpoint would continue with a zeroed index. A handler that waits turns errors into hangs |
+| A new store for each process | Copies 17 GB at 100 million paths in each restart in place |
+| Each connection's four shared-memory methods use the heap (chosen) | 150 lines of FFI. The files and SQLite's file locks are unchanged |
+
+Each process then has its own index, which takes three rules:
+
+- The writer makes no checkpoint while another process holds the directory's lock. The database is then unchanged and the log only grows, so the other's index stays a consistent snapshot.
+- It zeroes the header of a mapped index after each such commit. Deleting that file was our first idea, but a process of 0.5.0 that resumes after a failed upgrade still has it mapped.
+- If the log has changed without this process, the index is built again. A count of commits that has gone back marks the store as damaged.
+
+A review noted that the `TRUNCATE` checkpoint waits up to 2 s for readers. It delays only a save, and without the wait a busy origin would rarely empty its log, so it stays.
+
+## Lost pages
+
+An origin may not skip an entry that it cannot apply, since another may have applied it. So a page that every origin has lost must be kept from the log, or not be needed.
+
+| Where it is needed | Remedy |
+|---|---|
+| A new command | The leader applies it to a copy first (L612) |
+| An open publish in a snapshot | The draft stays incomplete. Each later batch or commit first completes it, so the effect equals that on other origins, and the leader logs an `Abandon`. Dropping the draft locally would diverge |
+| An uncommitted publish in a sole origin's log | The log is applied without those batches, saved as a snapshot, and purged, so that no later member applies it differently |
+| Any other logged entry | None (L770). A snapshot each minute keeps that part of the log short |
+
+The omitted batches may have been rejected, and each rejection starts a durability epoch, which later commits name. We first assumed that the replay's epoch could only be too low, and raised it. A seeded comparison with
+the true log lost a commit at seed 106: a publish that stays open is aborted later, which makes the epoch too high. Now a count that was made during the replayed log is valid unless its publish was opened again,
+and the replay gives up in that case. 20,000 seeds then agreed.
+
+A rebuilt draft was suspected of recording another epoch of the settings for a removed path. It cannot, since the settings' date exceeds every node's, even a withheld one. A unit test has that case.
 
 ## How a miss or an error is reported
 

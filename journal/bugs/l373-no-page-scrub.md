@@ -8,8 +8,4 @@
 - **Rejected:** moving to a new store at the first damage. A sole origin that has lost one page could then never write a snapshot again.
 - **Test:** `L373`, with one origin and with three.
 
-## Not changed: a bad page under an open publish at a start
-
-The disk then counts as damaged. The origin cannot drop that draft, because the other replicas keep it and may commit it, and it cannot apply later entries without it. With peers,
-it catches up like any damaged minority, and its files stay as `*.damaged`. A sole origin, or a majority at once, needs a backup, as it does when a logged entry needs a lost page.
-A running origin has read those pages when it staged the draft, so the scrub leaves only damage since its last pass.
+A bad page under an open publish at a start became [L611](l611-open-publish-needs-lost-page.md).
