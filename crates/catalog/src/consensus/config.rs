@@ -113,7 +113,7 @@ pub(super) fn build_raft_config(
         backoff: Some("20ms ...200ms".into()),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 32,
-        // Behind an entry that cannot be applied, a full queue would stop votes, appends and the shutdown.
+        // Behind an entry that cannot be applied, a full queue would stop votes and appends.
         state_machine_channel_size: Some(u32::MAX.into()),
         ..Default::default()
     };

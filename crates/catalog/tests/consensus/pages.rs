@@ -1,7 +1,8 @@
 //! The catalog's pages on disk: starts, catching up and damage.
 
-use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 
+use bytesize::ByteSize;
 use splitkey_catalog::{
     CatalogState, Command, Resolution, catch_read_error, read_cached,
     state::{CatalogPath, Change, Content, FormatVersion, PublicationId},
@@ -83,7 +84,12 @@ fn get_database_path(cluster: &Cluster, index: usize) -> PathBuf {
 /// Returns a cluster whose snapshots have version 0 of every file.
 async fn create_cluster(origin_count: usize) -> Cluster {
     let cluster = Cluster::start_bootstrapped(origin_count).await;
-    publish_files(&cluster, 0..FILE_COUNT, 0).await;
+    publish_initial_files(&cluster, origin_count).await;
+    cluster
+}
+
+async fn publish_initial_files(cluster: &Cluster, origin_count: usize) {
+    publish_files(cluster, 0..FILE_COUNT, 0).await;
     for index in 0..origin_count {
         // It is longer while it has the open publication.
         let path = cluster.get_directory(index).join("snapshot");
@@ -92,7 +98,6 @@ async fn create_cluster(origin_count: usize) -> Cluster {
         })
         .await;
     }
-    cluster
 }
 
 /// Runs `statement` on the rows that have version 0 of the file `DAMAGED_INDEX`.
@@ -121,6 +126,24 @@ async fn wait_for_files(cluster: &Cluster, index: usize, get_version: impl Fn(u6
         state.is_ok_and(|state| catch_read_error(|| check_files(&state)).is_ok())
     })
     .await;
+}
+
+/// Origin 2 is stopped, and has missed a publish. No origin has the page that this has replaced, as after a
+/// collection.
+async fn create_cluster_with_missed_publish() -> Cluster {
+    let mut cluster = Cluster::create(3, Some(Duration::ZERO)).await;
+    cluster.config.catalog_cache_size = ByteSize::mib(1);
+    cluster.start_origins(0..3).await;
+    assert!(cluster.bootstrap().await);
+    publish_initial_files(&cluster, 3).await;
+    cluster.stop_origins([2]).await;
+    publish_files(&cluster, DAMAGED_INDEX..DAMAGED_INDEX + 1, 1).await;
+    // This evicts the page, which they would send from their memory.
+    for index in 0..2 {
+        wait_for_files(&cluster, index, |index| u64::from(index == DAMAGED_INDEX)).await;
+    }
+    (0..3).for_each(|index| damage_page(&cluster, index, "DELETE FROM pages"));
+    cluster
 }
 
 /// Commits long commands without effect, until the leader's log has no earlier entry.
@@ -287,11 +310,7 @@ async fn sole_origin_with_a_damaged_page_reads_the_others_and_applies_nothing_wr
 
 #[tokio::test]
 async fn origin_that_cannot_apply_an_entry_copies_a_later_state() {
-    let mut cluster = create_cluster(3).await;
-    cluster.stop_origins([2]).await;
-    publish_files(&cluster, DAMAGED_INDEX..DAMAGED_INDEX + 1, 1).await;
-    // The others no longer need the page, as after a collection.
-    (0..3).for_each(|index| damage_page(&cluster, index, "DELETE FROM pages"));
+    let mut cluster = create_cluster_with_missed_publish().await;
     cluster.start_origins([2]).await;
     wait_for_files(&cluster, 2, |index| u64::from(index == DAMAGED_INDEX)).await;
     cluster.wait_until_ready().await;
@@ -300,10 +319,7 @@ async fn origin_that_cannot_apply_an_entry_copies_a_later_state() {
 /// H260: the write of the copied state waited for a repair, which waited for that write.
 #[tokio::test]
 async fn origin_copies_a_later_state_although_its_database_is_malformed() {
-    let mut cluster = create_cluster(3).await;
-    cluster.stop_origins([2]).await;
-    publish_files(&cluster, DAMAGED_INDEX..DAMAGED_INDEX + 1, 1).await;
-    (0..3).for_each(|index| damage_page(&cluster, index, "DELETE FROM pages"));
+    let mut cluster = create_cluster_with_missed_publish().await;
     damage_page_of_file(&cluster, 2, 5, "UPDATE pages SET record = zeroblob(500)");
     // Like damage in a part of the file that only writes read.
     let trigger =
@@ -341,33 +357,32 @@ async fn origin_replaces_a_damaged_database() {
     }
 }
 
-/// openraft's queue for the state machine filled up, and Raft then could not be stopped for the copy.
+/// openraft's queue for the state machine filled up, and the origin then stored no entry.
 #[tokio::test]
-async fn origin_copies_a_later_state_although_many_commits_wait_for_it() {
-    let mut cluster = create_cluster(3).await;
-    cluster.stop_origins([2]).await;
-    publish_files(&cluster, DAMAGED_INDEX..DAMAGED_INDEX + 1, 1).await;
-    (0..3).for_each(|index| damage_page(&cluster, index, "DELETE FROM pages"));
+async fn origin_that_cannot_apply_many_entries_still_stores_them() {
+    let mut cluster = create_cluster_with_missed_publish().await;
     // Each copy fails while its snapshot's pages cannot be written.
     let connection = rusqlite::Connection::open(get_database_path(&cluster, 2)).unwrap();
     let trigger =
         "CREATE TRIGGER failure BEFORE UPDATE ON counts BEGIN SELECT zeroblob(1 << 40); END";
     connection.execute_batch(trigger).unwrap();
+    let leader_index = cluster.find_leader().await;
+    let leader = cluster.get_catalog(leader_index).clone();
+    let views = leader.subscribe_cluster();
+    let voters_version = views.borrow().voters_version;
     cluster.start_origins([2]).await;
-    let leader = cluster.get_catalog(cluster.find_leader().await);
-    wait_until("the origin has a leader", async || {
-        cluster
-            .get_catalog(2)
-            .subscribe_cluster()
-            .borrow()
-            .leader
-            .is_some()
+    wait_until("the origin has regained its vote", async || {
+        let view = views.borrow();
+        view.voters_version > voters_version && view.voter_sets.len() == 1
     })
     .await;
+    // Each commit now needs origin 2.
+    cluster.stop_origins([1 - leader_index]).await;
     for _ in 0..3000 {
         let propose_command = async || leader.propose(Command::ReleaseDate(0)).await.is_ok();
         wait_until("the command commits", propose_command).await;
     }
+    assert!(cluster.get_catalog(2).read_barrier().await.is_err());
     connection.execute_batch("DROP TRIGGER failure").unwrap();
     wait_for_files(&cluster, 2, |index| u64::from(index == DAMAGED_INDEX)).await;
 }
