@@ -6,7 +6,7 @@ import os
 import pytest
 
 from regressions.support.case import ARGUMENTS_VARIABLE
-from regressions.support.cluster import Cluster
+from regressions.support.cluster import Cluster, DeployedCluster
 
 if ARGUMENTS_VARIABLE in os.environ:
     pytest_plugins = ["regressions.runner.case_process"]
@@ -35,6 +35,13 @@ def pytest_generate_tests(metafunc):
 
 @pytest.fixture
 def cluster():
-    """A running cluster of one origin and one edge with default settings."""
+    """A running cluster of one origin and one edge with the settings of `Cluster`. New cases use `deployed_cluster`."""
     with Cluster() as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def deployed_cluster():
+    """A running cluster of one origin and one edge with the deployed defaults."""
+    with DeployedCluster() as running_cluster:
         yield running_cluster

@@ -1,6 +1,6 @@
 """OPS-9: the packaged alert rules have no critical alert for a site that is completely down.
 
-Prometheus (from $PROMETHEUS or $PATH) scrapes every node and evaluates packaging/alerts.yml, without the `for` delays.
+Prometheus scrapes every node and evaluates packaging/alerts.yml, without the `for` delays.
 All origins are killed, or with --edges all edges. Expected: a critical alert, as when two origins of three are down.
 Got: only warnings, the same severity as for one edge that does not answer.
 --control kills two origins of three.
@@ -9,7 +9,6 @@ Got: only warnings, the same severity as for one edge that does not answer.
 import json
 import os
 import re
-import shutil
 import subprocess
 import time
 import urllib.request
@@ -27,8 +26,7 @@ RULES_PATH = Path(__file__).resolve().parents[3] / "packaging/alerts.yml"
 
 def start_prometheus(cluster):
     """Returns a function that lists the active alerts as (name, severity)."""
-    program = os.environ.get("PROMETHEUS") or shutil.which("prometheus")
-    require_condition(program, "prometheus is not in $PATH, and $PROMETHEUS is not set")
+    program = os.environ["PROMETHEUS"]
     rules_path, config_path, port = (
         cluster.directory / "alerts.yml",
         cluster.directory / "prometheus.yml",

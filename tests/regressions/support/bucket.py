@@ -17,7 +17,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from regressions.support.case import require_condition
-from regressions.support.cluster import reserve_base_port
+from regressions.support.cluster import DeployedCluster, reserve_base_port
 from regressions.support.consensus import ConsensusCluster
 from regressions.support.waiting import wait_until
 
@@ -265,6 +265,10 @@ class BucketCluster(ConsensusCluster):
             self.start_node(node)
         for node in self.origins + self.edges:
             self.wait_until_ready(node)
+
+
+class DeployedBucketCluster(BucketCluster, DeployedCluster):
+    """A `BucketCluster` with the deployed defaults."""
 
 
 if __name__ == "__main__":

@@ -249,6 +249,26 @@ class Cluster:
         path.write_text(text)
 
 
+class DeployedCluster(Cluster):
+    """Has the defaults of `splitkey init` for the settings that `Cluster` and `splitkey dev` override, except workers and cache sizes."""
+
+    def __init__(self, origin_count=1, edge_count=1, origin_settings=(), edge_settings=(), **options):
+        origin_defaults = ("concentrate_load=true", "admission.uplink_megabits_per_second=2500")
+        # Each origin resolves these paths in the directory of its configuration file.
+        log_defaults = (
+            "access_log.path=access.log",
+            "access_log.outcome_path=outcomes.log",
+            "access_log.format=finished",
+        )
+        super().__init__(
+            origin_count,
+            edge_count,
+            (*origin_defaults, *log_defaults, *origin_settings),
+            ("relay.max_connections_per_client=1024", *edge_settings),
+            **options,
+        )
+
+
 def signal_node(cluster, node, signal_number):
     for pid in cluster.list_pids(node):
         with contextlib.suppress(ProcessLookupError):

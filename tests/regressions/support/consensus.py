@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from regressions.support.cluster import Cluster, write_files
+from regressions.support.cluster import Cluster, DeployedCluster, write_files
 from regressions.support.tcp_proxies import StallingProxy
 from regressions.support.waiting import wait_until
 
@@ -155,6 +155,10 @@ class ConsensusCluster(Cluster):
                 source, re.escape(f'\naddress = "{target["link_address"]}"'), f'\naddress = "127.0.0.1:{proxy.port}"'
             )
         return proxies
+
+
+class DeployedConsensusCluster(ConsensusCluster, DeployedCluster):
+    """A `ConsensusCluster` with the deployed defaults."""
 
 
 class PipedLogCluster(ConsensusCluster):
