@@ -23,7 +23,7 @@ means reducing a smaller archive, which is this bug. `max_generations` overrides
 
 - **Cost:** with 200 archives at the limit, one run of development builds had 38% more origin CPU time.
 - **Tests:** `L58`, and `generation_limit_reduces_the_largest_archive`, which checks rule 1 and the first half of rule 2 against the trees' contents for 300 seeds.
-  Both fail without the fix. `generation_limit_counts_a_generation_for_each_of_its_archives` has examples of the rest. The `xfail` case shows the limit.
+  Both fail without the fix. `generation_limit_counts_a_generation_for_each_of_its_archives` has examples of the rest. The `--shared` case showed the limit, and passes since the change below.
 
 ## Closed by [archives as records](../archives.md)
 

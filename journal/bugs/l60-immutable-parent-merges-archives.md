@@ -7,7 +7,7 @@
 - **Limits:** the one publish that does change the list is recorded at the common parent, which becomes an enclosing archive. A separate commit for the option would let a failed
   command change something (PUB-2). [L66](l66-rollback-to-first-immutable-publish.md) fixes the rollback to that publish. An option for a path that does not overlap `--prefix` still merges archives, because leaving it out caused [B78](b78-repeat-undoes-later-mutable.md).
 - **Cost:** one more request for such a publish.
-- **Test:** `L60`, which fails without the fix. Its `xfail` case shows the second limit.
+- **Test:** `L60`, which fails without the fix. Its `--sibling` case showed the second limit, and passes since the change below.
 
 ## Closed by [archives as records](../archives.md)
 
