@@ -136,6 +136,7 @@ seen once) and T (faults of the tests).
 - [Fault suite and history checker](fault-suite.md)
 - [Drawing membership changes, old backups and rolling restarts](membership-faults.md)
 - [Testing against a faulty edge](faulty-edge-and-simulation.md)
+- [Defects that the records had admitted](admitted-defects.md)
 - [Testing the deployment page](deployment-test.md)
 - [CI's time, and the regression tests under pytest](ci-time.md)
 - [Tests went on before SIGSTOP had taken effect](test-pause-race.md)

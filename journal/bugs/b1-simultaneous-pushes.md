@@ -22,3 +22,7 @@ origin for the fill, so one origin decides between the push and the fill. The sc
 of 20 to 400, some with paused edges or origins, it measured 1.14 to 1.34. A failure needs a second file that five origins push before any report arrives.
 
 **Tests.** `B1`; the unit test in `fill/sent/contention.rs`.
+
+## Still open
+
+Starved origins have pushed 2.4 copies of a new small file, against the limit of 1.5. No test shows that reliably.

@@ -8,3 +8,7 @@
 - **What remains:** the reading origin's admission does not know its peers' budgets, so its responses slow down instead of being refused. A peer of release 0.4.0
   still sends whole segments, outside its cap.
 - **Test:** `scripts/test-regressions B120`.
+
+## Still open
+
+`test_remote_reads_are_never_refused.py` shows the remainder as an expected failure: 30 of 40 admitted downloads took over 15 s.

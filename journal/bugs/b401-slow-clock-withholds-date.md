@@ -11,3 +11,7 @@
 - **Costs:** while the slow origin leads in that double fault, the times in `history` and `status` stand still, and settings from over an hour after the last publish still count as ahead.
   If a majority's clocks were fast at the last commit, and one still is while another origin is silent, the lead can exceed the hour.
 - **Test:** `B401`.
+
+## Still open
+
+`test_slow_leader_stops_history_times.py` shows the standing times as an expected failure.

@@ -5,3 +5,7 @@
 - **Wrong guess:** the abort after a lost reply to the small request. Reserving the content only there left 17 of 48 failures.
 - **Fix:** before either abort, the publisher stages a small publish's changes under another ID and abandons that one. 48 of 48 runs pass.
 - **Not changed:** the abort of a larger publish's commit still releases its uploads.
+
+## Still open
+
+The abort of a larger publish's commit still releases its uploads, so its rerun may send them again. It has no test yet.

@@ -15,3 +15,7 @@
 - **Fix:** a revoked edge with unexported counts and no byte series gets them for 5 minutes, with an empty `region`.
 - **Limit:** `increase()` omits a series' value at its first scrape, as for every new edge.
 - **Test:** `edge_that_is_revoked_before_it_is_listed_has_byte_series_for_5_minutes`. The case's `--listed` variant always covers the first fix.
+
+## Still open
+
+`test_restart_drops_revoked_edges_counter.py` shows the loss at a restart as an expected failure.

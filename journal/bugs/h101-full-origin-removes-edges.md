@@ -6,3 +6,7 @@
 - **Fix:** a probe gets its 503 at once.
 - **Cost:** an edge whose probe meets that origin twice in a row still leaves DNS until its next good probe.
 - **Test:** `H101`, which fails without the fix.
+
+## Still open
+
+An edge whose probe meets the full origin twice in a row still leaves DNS for a moment. It is a race, and has no test.

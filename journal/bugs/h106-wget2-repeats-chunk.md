@@ -7,3 +7,7 @@
 - **Rejected:** refusing the `HEAD`, as for axel. wget2 then saves the whole file but exits with 8.
 - **Cost:** `wget2 --spider` gets no size there. It still repeats a chunk if the file is first replaced during its run, or with another `User-Agent`.
 - **Test:** `H106`, which fails without the fix.
+
+## Still open
+
+`test_segment_downloaders_never_finish.py` is the expected failure for a file that is first replaced during the run. With another `User-Agent`, wget2 1.99 now finishes.

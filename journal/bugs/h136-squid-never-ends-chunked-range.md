@@ -6,3 +6,7 @@
 - **Fix:** behind that squid ([W72](w72-squid-hides-truncation.md)), a range gets `Content-Length`. The response to an empty tag has no `ETag`, so W48 does not return.
 - **Cost:** Python can miss a cut of such a range, as with nginx. Before, none ever ended.
 - **Test:** `H136`.
+
+## Still open
+
+`test_unrecognized_squid.py` is the expected failure for a squid that also removes `Cache-Control`.

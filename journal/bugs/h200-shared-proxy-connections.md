@@ -7,3 +7,7 @@
 - **Rejected:** closing every connection above the share, which would fail a farm behind one NAT address where it used to wait. A timeout for paused readers would cut slow downloads.
 - **Limit:** two addresses together can still hold all connections.
 - **Test:** `H200`.
+
+## Still open
+
+`test_two_machines_hold_all_connections.py` shows the limit as an expected failure. Untried: close the heaviest address's paused download for a waiting client.

@@ -16,3 +16,7 @@ every 4 s, and set `TCP_RTO_MAX_MS` just while the socket retransmits. The backo
 **Cost.** An origin keeps a dead edge's connections for 7 minutes instead of 5.
 
 **Test.** `H21` and `H50`.
+
+## Still open
+
+The backoff of up to 2 minutes before Linux 6.15, or after a lost route, has no test.

@@ -7,3 +7,7 @@
   prefix after a cut. A redirect to `?version=` would validate a later run's old state file.
 - **Cost.** Availability gave way: `axel -n 1` is refused at such URLs too. An axel with another `User-Agent` still repeats its segments.
 - **Test.** `scripts/test-regressions H27`.
+
+## Still open
+
+`test_segment_downloaders_never_finish.py` is the expected failure for axel with another `User-Agent`.

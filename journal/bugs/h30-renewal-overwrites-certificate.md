@@ -15,3 +15,7 @@ lock.
 **Cost:** None.
 
 **Test:** `scripts/test-regressions H30`, whose scripts fail on 0.3.0.
+
+## Still open
+
+The overwritten copy needs a race of microseconds, and has no test.

@@ -5,3 +5,7 @@
 - **Fix:** a nearly full origin closes its [longest-idle connections](../admission.md#idle-connections). It still refuses new ones while the others all wait for a handshake or a response.
 - **Rerun:** at commit 57bbffdb, eight origins reached that rate in 4 s, with at most 54,000 connections each and 15 retried requests in 6 million. None came near its limit, so the run does not exercise the fix; it had 198 edges instead of 300, and other machines.
 - **Test:** `H301`; `timeout_falls_as_connections_or_memory_run_out` and `flooding_prefix_or_edge_shortens_only_its_own_timeout`.
+
+## Still open
+
+Idle connections that name apt, wget or Python are never closed early, and still keep an origin full. `test_idle_apt_connections_fill_limit.py` is an expected failure.

@@ -7,3 +7,7 @@
 - **Fix:** an edge drains a tenth of a link's connections each second while a healthy origin under 40% utilization is at least 30 ms nearer. The pace and that limit keep the returning load from being shed again.
 - **Open:** a verdict's penalty is the mean length of a stall, however rare stalls are. So six stalls of 100 ms can move clients to an origin that costs every request 60 ms.
 - **Test:** `H352`.
+
+## Still open
+
+The move to a distant origin has no test. A near origin that is slow only under load can also be left and rejoined repeatedly.

@@ -6,3 +6,7 @@
   And a queue of reads that advanced had no deadline, however slowly it did. A wrong guess was that reads have no deadline at all: four concurrent requests were served after about 3 s, by fills.
 - **Fix:** the origin's [`cachestat` check](../disk-deadlines.md#edges) precedes each such read. A read for which a client has waited 3 s leaves the queue and is filled; read-ahead and prefetch still wait.
 - **Test:** `H390` with a hanging and with a slow disk. In both, 400 of 400 requests timed out after 20 s.
+
+## Still open
+
+A cached page's read-ahead can still block an edge's relay thread on a hanging disk ([what remains](../disk-deadlines.md#what-remains)). It has no test.

@@ -22,3 +22,7 @@ The first fix guessed at lost caches from links that ended, and charged every bl
 
 The second fix took a blob for sent once its last segment was, which a reader of ZIP directories causes (H63, found by a tester, a model). It now checks up to 32 evenly spaced segments.
 Its twin: an aborted download exempted a new blob for a minute. The exemption now needs a response in progress; one that a client keeps open without reading still gives it.
+
+## Still open
+
+A response that is kept open unread still exempts its cold blob from admission. Untried: exempt only what has been delivered. It has no test yet.

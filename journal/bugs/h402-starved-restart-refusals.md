@@ -11,3 +11,7 @@
   for a whole minute. The heartbeat interval is constant, and the request timeout is at least the election timeout. See [leader failover](../leader-failover.md#origins-that-are-short-of-cpu-time).
 - **Cost:** for a minute after such a load, a failover takes up to 2 s instead of 0.5 s, and an origin that is cut off holds requests for up to 6 s before it refuses them.
 - **Test:** `H402`.
+
+## Still open
+
+Origins that were starved further had no leader for 20 s, lost their quorum, and left publishers unanswered ([leader failover](../leader-failover.md)). No test shows that.

@@ -7,3 +7,7 @@
 - **What remains:** A process that started without a cap reports no bytes, and finishes its responses without one.
 - **Cost:** None.
 - **Test:** `scripts/test-regressions H66`, which fails without the fix.
+
+## Still open
+
+`test_new_cap_misses_replaced_process.py` shows the remainder as an expected failure: 168 Mbit/s against a cap of 20. Untried: count bytes without a cap too.

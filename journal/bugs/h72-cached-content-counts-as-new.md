@@ -9,3 +9,7 @@
   was filled as an excerpt counts as new each time, at the cost of its length.
 - **Cost:** An edge can mark content as sent with false credits. Fills of that content are then limited as refills, by their delay alone.
 - **Test:** `scripts/test-regressions H72`, which fails without the fix.
+
+## Still open
+
+`test_restored_origin_refuses_cached_files.py` shows the refusals after a restore as an expected failure.

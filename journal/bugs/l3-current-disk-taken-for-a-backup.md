@@ -22,3 +22,7 @@ None.
 ## Test
 
 `disk_with_an_epoch_that_the_cluster_lacks_keeps_its_writes`.
+
+## Still open
+
+A sole origin's disk, or a majority's, that is rolled back to a time after their last start loses confirmed publishes, and edges serve the earlier files. A majority that a forced recovery left out resumes by itself. Nothing that those origins can read records the loss. Untried: edges record the generation every few seconds. `test_rolled_back_disk_loses_publish.py` is an expected failure.

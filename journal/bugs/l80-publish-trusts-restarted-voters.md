@@ -15,3 +15,7 @@
   new files does not wait, and neither does another archive ([H91](h91-publish-waits-for-catch-up.md)). Each short file takes an entry in the catalog until it has a majority.
 - **Limit:** with one voter full and one silent, a confirmed file still counts as present on the silent one. Otherwise no removal could be published ([H90](h90-deletion-needs-copies.md)).
 - **Test:** `scripts/test-regressions L80 H90 H91`.
+
+## Still open
+
+A file can be confirmed with one copy after an unnoticed loss, a failed upload of it under a new path and a silent voter, or if copies are lost between the count and the commit ([limits](../copy-counting.md#limits)). No test shows either.

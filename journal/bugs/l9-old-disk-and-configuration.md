@@ -37,10 +37,14 @@ ignores it by closing the connection.
 ## Test
 
 `old_disk_and_configuration_wait_for_running_origins`, `added_origins_stop_one_that_has_recovered_alone` and
-`leader_stops_an_origin_that_has_recovered_behind_a_partition`. `scripts/test-regressions L9` has the remainder as an
-expected failure.
+`leader_stops_an_origin_that_has_recovered_behind_a_partition`. `scripts/test-regressions L9` shows that an edge with a record refuses
+such an origin.
 
 ## Closed at the edges
 
 The argument above holds for the origin, but an edge knows more: it has seen the membership with the added origins. It now stores that entry's log ID, and the lone origin refuses it
 ([cluster identity](../cluster-identity.md)). The case `--alone` passes. An edge that never saw the addition, or has lost its disk, has only the origin's knowledge, and the argument then applies to it too.
+
+## Still open
+
+While the added origins are down, the old one confirms publishes, which are lost when it joins them. Untried: commands remember the newest membership, as edges do. `test_old_sole_origin_confirms_publish.py` is an expected failure.

@@ -1,4 +1,4 @@
-# U7: stalls without a fault, exhausted retries and a failed start (fixed or not reproduced)
+# U7: stalls without a fault, exhausted retries and a failed start (partly open)
 
 **Found by** earlier checks (journal/independent-check.md), and the history tester (a model).
 
@@ -16,7 +16,7 @@ only then waits 2 s for its drain notice to reach the edges. New connections sta
 **Fix.** An edge avoids an origin for 2 s once a fill connection to it is lost, as it does after a failed connect. Accepting connections during the notice would give the
 edges' new relay links to the old process, and was not built. A sole origin's fills still wait, and so does the first fill of an edge that had no connection to that origin.
 
-**Stalls of 13 s at 300 cold edges** did not recur at [100 edges with one starved region](../peak-misses.md#cold-edges). With no way to show them or the stalls without a fault,
-U7 is no longer in the known issues.
+**Stalls of 13 s at 300 cold edges** did not recur at [100 edges with one starved region](../peak-misses.md#cold-edges). U7 then left the known issues, which was a mistake:
+that run missed the target itself, and 1,000 cold edges later stalled downloads for up to 21 s. It is open again.
 
 **Test.** `U7` shows the restart's stall. The other items have none, because they have not been reproduced.

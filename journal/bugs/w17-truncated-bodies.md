@@ -36,3 +36,7 @@ A redirect to a URL that works only once does repair `URI.open`: its retry gets 
 
 Both send the same bytes, and `Net::HTTP.get` follows no redirect. So the origin would turn a wrong file after a cut into a wrong file
 for the other client at every request. Each URL would also be valid only at the origin that issued it, or cost a write to the log.
+
+## Still open
+
+`test_unrecognized_python_accepts_prefix.py --go` is the expected failure for `http.client` with Go's fields.

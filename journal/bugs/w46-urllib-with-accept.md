@@ -7,3 +7,7 @@
 - **Limit:** urllib with all of curl's fields, its name included, sends the same request as curl.
 - **Cost:** other clients with `Host` first and `Connection: close` last lose `Content-Length`.
 - **Test:** `W46`, which fails without the fix.
+
+## Still open
+
+`test_unrecognized_python_accepts_prefix.py --curl` shows the limit as an expected failure.

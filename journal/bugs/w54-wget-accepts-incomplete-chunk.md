@@ -18,3 +18,7 @@ Closing every such connection caused [W69](w69-squid-stores-length-field.md), an
 
 Now wget's order of fields gets `Content-Length`, unless it is also a library's. That leaves wget 1.20 with both its own `User-Agent` and
 `Connection: keep-alive`, which sends the bytes of a Java program. One of the two must miss a cut, and Java's request is the common one.
+
+## Still open
+
+The last paragraph's wget has no test, because Debian's build uses GnuTLS and notices the cut.

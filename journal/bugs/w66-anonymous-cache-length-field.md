@@ -6,3 +6,7 @@
 - **Fix:** wget's three fields must be adjacent, apart from `Host`. squid adds `Cache-Control` between them.
 - **Limit:** a cache that forwards wget's fields unchanged cannot be told from wget.
 - **Test:** `W66`, which fails without the fix.
+
+## Still open
+
+The limit has no test, because no cache is known that forwards wget's fields unchanged.

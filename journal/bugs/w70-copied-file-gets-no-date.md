@@ -8,3 +8,7 @@
 - **Cost:** a copy of an older version without a tag sends the same request, so [W60](w60-dated-and-tagged-copy.md) remains for it behind a proxy.
 - **Limit:** a current copy beside an outdated saved tag still gets no date. Sending it would bring W60 back for ordinary jobs, which is worse.
 - **Test:** `W70`, which fails without the fix.
+
+## Still open
+
+`test_curl_gets_no_date.py` shows the limit as an expected failure.

@@ -9,3 +9,7 @@
   `wget -m -c` sends that for its copy of a moved directory, and must follow the redirect.
 - **Limit:** the retry of a `wget -N` that has a copy sends the same request as that mirror, and fares as with nginx. A file that a restore lost from the history is not known.
 - **Test:** `W71`, whose first two cases fail without the fix.
+
+## Still open
+
+The limit has no test. In two attempts with wget 1.21.3, the retry saved the whole target of a redirect within the site, and got 412 at one to another server.

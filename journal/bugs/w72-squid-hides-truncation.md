@@ -8,3 +8,7 @@
   Java's `Accept` or by Python's order gets chunks. An empty tag gets the length and no `ETag`; squid dropped the trailer anyway.
 - **Cost:** behind such a squid, a library that sends exactly curl's fields gets the length, as from nginx. A squid that also removes `Cache-Control` is not recognized.
 - **Test:** `W72`.
+
+## Still open
+
+`test_unrecognized_squid.py` is the expected failure for a squid that also removes `Cache-Control`.

@@ -30,3 +30,7 @@ What remains: on a large cache of 0.3.0, a record whose ID is damaged in both ha
 **Tests.** `X17`; in `crates/edge/tests/cache/tiers.rs`, `takedown_erases_content_whose_slot_is_lost_or_damaged`, `failed_erasure_is_repeated`,
 `takedown_finds_misnamed_records_in_packs_without_checksums_and_spares_the_others` and
 `files_of_earlier_releases_are_served_taken_down_and_evicted`.
+
+## Still open
+
+The slow search in the packs of 0.3.0 has no test; it needs a large cache.

@@ -7,3 +7,7 @@
 - **Limit:** until then, such an origin still tells a revoked administrator its status.
 - **Cost:** one more read barrier after an origin's start.
 - **Test:** `X41`, which fails without the fix.
+
+## Still open
+
+`test_starting_origin_tells_status.py` shows the limit as an expected failure. It needs a disk without the revocation.

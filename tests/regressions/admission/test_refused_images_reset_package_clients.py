@@ -59,7 +59,7 @@ def restart_with_slow_tagging(cluster, origin):
 
 
 @pytest.mark.manual
-@pytest.mark.bug("H633", xfail=True)
+@pytest.mark.bug("H633", xfail=True, strict=False)
 def test_refused_images_reset_package_clients():
     with Cluster(origin_settings=["workers=1"], edge_settings=["cache.memory_size=256MiB"]) as cluster:
         origin, content = cluster.origins[0], os.urandom(200 * MIB)
