@@ -51,6 +51,7 @@ What writing the cases showed:
 | X100: a symlink evaded a rule | X611 |
 | X17: a takedown missed a former cache | X741; X745 remains |
 | B231: an interrupted rsync blocked its list | W600 |
+| Unread fills held memory outside every limit, and their handlers had no timeout | X12, which the earlier record did not mention |
 | B544: shared mappings | X613 |
 | The README's list, the pipeline window of 2 MiB, early expiry under two clock faults, "a restart loses no download", "no stale byte", and the expected failures of L9, L58 and L60 | Corrected in those pages |
 
@@ -77,21 +78,21 @@ What writing the cases showed:
 | Clients that miss a cut or keep a wrong copy | W46, W70, W72, H171 | W54, W66, W71 |
 | Clients that never finish, or download again | H27, H106, H136, B800 | |
 | Late revocation, and a revoked administrator | X800, X41 | |
-| Memory of open publishes and unread fills | X801 | X806 |
-| Shared budgets and quotas | H170, H200, H301, B801 | H4, X804 |
-| Edges that evade steering, and false findings | | X802, X803 |
+| Memory of open publishes | X801 | |
+| Shared budgets and quotas | H170, H200, H301, H4, B801 | X804 |
+| Edges that evade steering, and false findings | X803 | X802 |
 | Keys and certificates | | X410, X805, H30 |
 | Takedowns in caches of 0.3.0 | | X17 |
 | Scale and starved machines | | U7, H402, H803, H804, H808, B1 |
 | A full restart, and concentrated connections | H800, H801 | |
-| Slow or hanging disks, links and buckets | H243, H802 | H390, H352, H805, H806, H21 |
+| Slow or hanging disks, links and buckets | H243, H802, H806 | H390, H352, H805, H21 |
 | Cut responses | | H807, H111 |
 | Admission and the uplink cap | H66, H72, B120 | H101 |
 | Commands and counters | B75, B401, B802 | B404 |
 | Missed targets and regressions of speed | | B803 to B806 |
 | Seen once, or suspected | | U3, U800 to U808 |
 
-H4, H805, H806, X803, X806, B404 and U805 to U807 could be shown on one machine, and still need a case.
+W54, X804, H101, H352, H805, B404 and U805 to U807 could perhaps be shown on one machine, and still need a case.
 
 ## No bug
 
@@ -102,7 +103,8 @@ H4, H805, H806, X803, X806, B404 and U805 to U807 could be shown on one machine,
 | W17: an edge can withhold an update | An edge may drop any connection, and the client sees the error |
 | Requests to a partitioned edge stay pending; H15: a client with a closed window is reset | No node can reach that client; a connection needs some timeout |
 | X22: former symlinks stay in memory | Each credential's share is bounded |
-| Join exchanges have no global limit; fill handlers have no timeout | The limit of handshakes for each address, and that of open requests, bound them. A global limit would let two networks block all joins |
+| Join exchanges have no global limit | The limit of handshakes for each address bounds them. A global limit would let two networks block all joins |
+| H301: a full origin refuses new clients while all its connections wait for a response | None of them is idle, so a refusal is the promised answer |
 | The X25519 and ECDSA kernels lack some tests | No wrong result is known. It is a gap of the tests |
 | H243: a sole origin waits for its blob disk | No other copy exists |
 | B11, U7: cold packages take up to 7 s beside silent peers, and 2 s during a sole origin's restart | Within the promised 8 s. H635 is the longer stall |

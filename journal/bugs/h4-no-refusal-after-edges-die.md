@@ -25,4 +25,4 @@ Its twin: an aborted download exempted a new blob for a minute. The exemption no
 
 ## Still open
 
-A response that is kept open unread still exempts its cold blob from admission. Untried: exempt only what has been delivered. It has no test yet.
+A response that is kept open unread still exempts its cold blob from admission. Untried: exempt only what has been delivered. `test_unread_responses_disable_cold_admission.py` is an expected failure.

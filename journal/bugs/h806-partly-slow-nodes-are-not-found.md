@@ -4,4 +4,4 @@
 - **Symptom:** a node that loses a few percent of its packets, or reads only some files slowly, keeps its clients. See [origin outliers](../origin-outliers.md).
 - **Cause:** both cause too few stalls for a verdict.
 - **Untried remedy:** compare the nodes' latency percentiles.
-- **Test:** none yet.
+- **Test:** `scripts/test-regressions H806`, an expected failure, for 2% loss.

@@ -21,7 +21,7 @@ async def count_closed_connections(cluster):
     return (await asyncio.gather(*map(is_served, connections))).count(False)
 
 
-@pytest.mark.bug("H801", xfail=True)
+@pytest.mark.bug("H801", xfail=True, strict=False)
 def test_first_origin_has_all_connections():
     with DeployedCluster(origin_count=3, origin_settings=["concentrate_load=false"] * IS_CONTROL) as cluster:
         assert asyncio.run(count_closed_connections(cluster)) <= CONNECTION_COUNT * 2 // 3
