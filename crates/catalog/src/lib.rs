@@ -7,9 +7,9 @@ pub mod state;
 
 pub use consensus::{
     BarrierHandle, BarrierSchedule, BlobCheckRequest, BlobIndex, Catalog, ClusterView,
-    ConsensusConfig, DeclareLost, FreshState, LogHistory, OriginMember, PreparedCommit,
-    ProposeError, ReleasedBlobs, RestoreDirectory, RestorePurpose, RetainedBlobs, StateVersion,
-    Unavailable, admin, fetch_awaited_origins, restore_catalog,
+    ConsensusConfig, DeclareLost, EvidenceSource, FreshState, LogHistory, OriginMember,
+    PreparedCommit, ProposeError, ReleasedBlobs, Replacement, RestoreDirectory, RestorePurpose,
+    RetainedBlobs, StateVersion, Unavailable, admin, fetch_awaited_origins, restore_catalog,
 };
 pub use splitkey_pages::{
     CacheMiss, HeldPages, ReadError, batch_lookups, catch_async_read_error, catch_read_error,

@@ -77,6 +77,8 @@ pub struct Control(Arc<ControlState>);
 struct ControlState {
     cluster: Arc<ClusterFollower>,
     origins: watch::Sender<Vec<Endpoint>>,
+    /// Equals `origins` once the edge knows which cluster is the site, and is empty before.
+    serving_origins: watch::Sender<Vec<Endpoint>>,
     contacts: watch::Sender<Vec<Endpoint>>,
     /// A token has an unknown key.
     key_demand: Notify,
@@ -104,6 +106,7 @@ impl Control {
         );
         Self(Arc::new(ControlState {
             origins: watch::Sender::new(cluster.list_origins()),
+            serving_origins: watch::Sender::new(cluster.list_serving_origins()),
             contacts: watch::Sender::default(),
             key_demand: Notify::new(),
             cluster,
@@ -120,7 +123,7 @@ impl Control {
     }
 
     pub fn subscribe_origins(&self) -> watch::Receiver<Vec<Endpoint>> {
-        self.0.origins.subscribe()
+        self.0.serving_origins.subscribe()
     }
 
     /// Returns the origins to poll and to report to. Each other origin is in contact with one of them.
@@ -133,9 +136,9 @@ impl Control {
         self.0.cluster.wait_for_other_cluster().await
     }
 
-    /// Adds `origins`, or replaces their addresses. One that they omit stays until the cluster removes it.
+    /// See [`ClusterFollower::update_configured_origins`].
     pub fn update_configured_origins(&self, origins: &[Endpoint]) {
-        self.0.cluster.extend_configured_origins(origins);
+        self.0.cluster.update_configured_origins(origins);
     }
 
     /// Returns whether the edge has learned the fleet's membership.
@@ -503,12 +506,19 @@ impl HeartbeatSender {
     }
 
     fn set_origins(&self) {
-        // The sender's lock orders concurrent calls, so that an earlier list cannot come last.
-        self.state.origins.send_if_modified(|current| {
-            let (mut origins, credentials) =
-                (self.state.cluster.list_origins(), self.client.credentials());
-            origins.retain(|origin| !credentials.is_revoked(Role::Origin, &origin.name));
-            std::mem::replace(current, origins) != *current
-        });
+        let set_list = |sender: &watch::Sender<_>, list: fn(&ClusterFollower) -> Vec<Endpoint>| {
+            // The sender's lock orders concurrent calls, so that an earlier list cannot come last.
+            sender.send_if_modified(|current| {
+                let (mut origins, credentials) =
+                    (list(&self.state.cluster), self.client.credentials());
+                origins.retain(|origin| !credentials.is_revoked(Role::Origin, &origin.name));
+                std::mem::replace(current, origins) != *current
+            });
+        };
+        set_list(&self.state.origins, ClusterFollower::list_origins);
+        set_list(
+            &self.state.serving_origins,
+            ClusterFollower::list_serving_origins,
+        );
     }
 }

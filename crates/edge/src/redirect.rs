@@ -30,7 +30,7 @@ const MAX_HEAD_LENGTH: usize = 32 << 10;
 pub(crate) async fn serve_redirects(
     listener: Listener,
     https_port: u16,
-    mut servers: watch::Receiver<PlainHttpServers>,
+    mut servers: watch::Receiver<Option<PlainHttpServers>>,
 ) {
     let _ = tokio::time::timeout(FIRST_POLL_TIMEOUT, servers.changed()).await;
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
@@ -48,7 +48,7 @@ pub(crate) async fn serve_redirects(
         let client_counts = client_counts.clone();
         let servers = servers.clone();
         let service = service_fn(move |request| {
-            let response = create_redirect(&request, https_port, &servers.borrow());
+            let response = create_redirect(&request, https_port, servers.borrow().as_ref());
             std::future::ready(Ok::<_, Infallible>(response))
         });
         let connection = http1::Builder::new()
@@ -67,7 +67,7 @@ pub(crate) async fn serve_redirects(
 fn create_redirect<B>(
     request: &Request<B>,
     https_port: u16,
-    servers: &PlainHttpServers,
+    servers: Option<&PlainHttpServers>,
 ) -> Response<Body> {
     let uri = request.uri();
     let authority = uri
@@ -90,6 +90,12 @@ fn create_redirect<B>(
         )
             .into_response();
     }
+    // A redirect to HTTPS could be wrong for this host, and browsers would keep it.
+    let Some(servers) = servers else {
+        let message = "No origin has answered this edge yet.\n";
+        let headers = [(header::RETRY_AFTER, "1")];
+        return (StatusCode::SERVICE_UNAVAILABLE, headers, message).into_response();
+    };
     let path_and_query = utf8_percent_encode(path_and_query, CONTROLS);
     let host = authority.host().trim_end_matches('.').to_ascii_lowercase();
     if let Some(url) = servers.get(&host) {

@@ -50,6 +50,11 @@ impl ClusterIdentity {
         !self.is_rehearsal && get_rank(self) > get_rank(other)
     }
 
+    /// Like [`Self::replaces`]. Any declared replacement replaces a cluster that has no identity yet.
+    pub fn replaces_cluster(&self, other: Option<&Self>) -> bool {
+        other.map_or(self.replacement_epoch > 0, |other| self.replaces(other))
+    }
+
     /// Returns this identity with the later epochs of the two. The order of merges does not matter.
     pub fn merge_epochs(self, other: Self) -> Self {
         Self {
@@ -133,20 +138,32 @@ impl ExpectedCluster {
         }
     }
 
+    /// Checks a request of a command. An origin whose `actual` is stale may refuse until it has caught up.
+    pub fn check_epoch(&self, actual: Option<&ClusterIdentity>) -> Result<(), ClusterMismatch> {
+        self.check_identity(actual)?;
+        match (self, actual) {
+            (Self::Site(Checkpoint { identity, .. }), Some(actual))
+                if identity.replaces(actual) =>
+            {
+                Err(ClusterMismatch::EarlierEpoch)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Checks an origin that has passed a read barrier. `has_entry` searches its log.
     pub fn check_origin(
         &self,
         actual: Option<&ClusterIdentity>,
         has_entry: impl FnOnce(&LogPosition) -> bool,
     ) -> Result<(), ClusterMismatch> {
-        self.check_identity(actual)?;
+        self.check_epoch(actual)?;
         let Self::Site(Checkpoint { identity, position }) = self else {
             return Ok(());
         };
         match actual {
             None => Err(ClusterMismatch::LostEntries),
             Some(actual) if actual.replaces(identity) => Ok(()),
-            Some(actual) if identity.replaces(actual) => Err(ClusterMismatch::EarlierEpoch),
             Some(_) if has_entry(position) => Ok(()),
             Some(_) => Err(ClusterMismatch::LostEntries),
         }

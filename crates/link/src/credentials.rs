@@ -10,14 +10,15 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use futures::{FutureExt, channel::oneshot};
 use rustls::{
-    AlertDescription, CipherSuite, ClientConfig, ServerConfig,
+    AlertDescription, CipherSuite, ClientConfig, ServerConfig, SignatureScheme,
     client::Resumption,
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::WebPkiClientVerifier,
-    sign::{CertifiedKey, SingleCertAndKey},
+    sign::{CertifiedKey, SigningKey, SingleCertAndKey},
     version::TLS13,
 };
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,14 @@ pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
+/// Proves to any node which node has made a statement.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NodeSignature {
+    /// In DER.
+    certificate: Vec<u8>,
+    signature: Vec<u8>,
+}
+
 /// A shared, reloadable credential, and the peers that this node trusts. Open connections keep the
 /// certificate that they began with.
 #[derive(Clone)]
@@ -124,6 +133,7 @@ pub struct Credentials {
 struct TlsConfigs {
     identity: PeerIdentity,
     certificate: CertificateDer<'static>,
+    signing_key: Arc<dyn SigningKey>,
     trust: TrustStore,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
@@ -164,6 +174,7 @@ impl Credentials {
         let provider = create_crypto_provider();
         let key = CertifiedKey::from_der(vec![certificate.clone()], private_key, &provider)
             .context("private_key does not match certificate")?;
+        let signing_key = key.key.clone();
         let resolver = Arc::new(SingleCertAndKey::from(key));
 
         let create_server = |verifier, protocols: &[&str]| {
@@ -188,6 +199,7 @@ impl Credentials {
         let configs = TlsConfigs {
             identity,
             certificate,
+            signing_key,
             trust,
             client: Arc::new(client),
             server,
@@ -219,6 +231,35 @@ impl Credentials {
             .verify_client_cert(&configs.certificate, &[], UnixTime::now())
             .map(drop)
             .context("ca_certificate does not validate certificate")
+    }
+
+    /// TLS uses the same key, so `message` must begin with a constant that is not 64 spaces.
+    pub(crate) fn sign_message(&self, message: &[u8]) -> anyhow::Result<NodeSignature> {
+        let configs = self.configs.borrow().clone();
+        let signer = (configs.signing_key)
+            .choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])
+            .context("private_key is no P-256 key")?;
+        Ok(NodeSignature {
+            certificate: configs.certificate.to_vec(),
+            signature: signer.sign(message)?,
+        })
+    }
+
+    /// Returns the signer of `message`, whose certificate is valid now. It may be revoked.
+    pub(crate) fn verify_message(
+        &self,
+        message: &[u8],
+        signature: &NodeSignature,
+    ) -> anyhow::Result<PeerIdentity> {
+        let (configs, certificate) = (self.configs.borrow().clone(), &signature.certificate[..]);
+        (configs.trust.find_issuer(&certificate.into()))
+            .context("ca_certificate does not validate the signer's certificate")?;
+        let signer = PeerIdentity::from_certificate(certificate)?;
+        UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, &signer.public_key)
+            .verify(message, &signature.signature)
+            .ok()
+            .context("the signature is invalid")?;
+        Ok(signer)
     }
 
     /// Returns false once a reload has dropped the CA of a peer that [`Self::accept`] returned.

@@ -91,7 +91,9 @@ impl ClusterPolls {
         check_revocation(&state, peer)?;
         drop(state);
         let key = peer.format_revocation_key();
-        if let (ExpectedCluster::Site(checkpoint), Some(mismatch)) = (expected, report.mismatch) {
+        if let (ExpectedCluster::Site(checkpoint), Some(mismatch)) = (expected, report.mismatch)
+            && matches!(peer.role, Role::Edge | Role::Steering)
+        {
             let node = RefusingNode {
                 name: peer.name.to_string(),
                 followed: checkpoint.identity,

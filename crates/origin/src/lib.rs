@@ -17,6 +17,7 @@ pub mod node;
 mod operations;
 mod pin_locks;
 pub mod relay;
+mod replacement_notices;
 pub mod restart_intent;
 mod saved_pins;
 mod successor;

@@ -243,6 +243,11 @@ impl OriginNode {
             has_caught_up.clone(),
         )
         .merge(catalog.router())
+        .merge(crate::replacement_notices::start(
+            &catalog,
+            credentials,
+            admission.clone(),
+        ))
         .merge(descriptor_exchange.start(&catalog))
         .merge(sent_blobs.start_exchange(
             name.clone(),

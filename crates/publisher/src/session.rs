@@ -15,7 +15,7 @@ use splitkey_admin_api::publishing::{
     Request, Scope, WritesToBucket,
 };
 use splitkey_catalog::state::{CatalogPath, Entry};
-use splitkey_link::{Credentials, Endpoint, rpc};
+use splitkey_link::{Endpoint, rpc};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -81,17 +81,18 @@ pub(super) fn describe_absent_path(path: &CatalogPath, generation: u64) -> Publi
 }
 
 impl Session {
-    /// Starts with the origin that answers first.
+    /// Starts with the origin that answers first. `probe_client` must carry only short messages.
     pub async fn connect(
         origins: Vec<Endpoint>,
-        credentials: Credentials,
+        probe_client: rpc::Client,
         timeout: Duration,
     ) -> Self {
+        let credentials = probe_client.credentials().clone();
         let session = Self {
             client: rpc::Client::new(credentials.clone()),
             upload_clients: std::array::from_fn(|_| rpc::Client::new(credentials.clone())),
             upload_count: AtomicUsize::new(0),
-            probe_client: rpc::Client::new(credentials),
+            probe_client,
             timeout,
             origins,
             origin_index: AtomicUsize::new(0),

@@ -9,13 +9,16 @@ use std::{
 use anyhow::Context;
 use serde::Deserialize;
 use splitkey_catalog::admin::{cancel_request, create_request_id};
-use splitkey_link::{CredentialFiles, Credentials, Endpoint, ExpectedCluster, rpc};
+use splitkey_link::{
+    CredentialFiles, Credentials, Endpoint, ExpectedCluster, cluster_follower::RecordPaths, rpc,
+};
 use splitkey_publisher::{PublishError, Session};
 
 use crate::{
     config::{ConfigFile, get_credential_paths_mut, load_config, validate_origins},
     exit_code::{UNKNOWN_PUBLISH_OUTCOME, attach_exit_code},
     renewal::{load_credentials, renew_if_due},
+    site_check::{Survey, exclude_other_clusters},
 };
 
 /// How long a command retries failed requests to the origins.
@@ -76,11 +79,8 @@ impl ConnectionOptions {
 
     pub async fn connect_with_admin(&self) -> anyhow::Result<(Admin, Session)> {
         let admin = Admin::load(&self.admin.config).await?;
-        let (origins, credentials) = (admin.origins.clone(), admin.credentials.clone());
-        Ok((
-            admin,
-            Session::connect(origins, credentials, self.timeout.into()).await,
-        ))
+        let session = admin.connect_session(self.timeout.into()).await;
+        Ok((admin, session))
     }
 }
 
@@ -90,30 +90,62 @@ pub struct Admin {
     pub origins: Vec<Endpoint>,
     pub credentials: Credentials,
     pub rpc: rpc::Client,
+    /// The survey and the sessions' probes share its connections.
+    probe_client: rpc::Client,
 }
 
 impl Admin {
+    /// Its requests reach only the site, or only a rehearsal if the configuration says so.
     pub async fn load(config_file: &Path) -> anyhow::Result<Self> {
+        let (admin, config) = Self::read_config(config_file).await?;
+        if !config.rehearsal {
+            Survey::start(&config.credentials, &admin.origins, &admin.probe_client)
+                .attach_to_command();
+        }
+        renew_if_due(&config.credentials, &admin.origins, &admin.credentials).await;
+        Ok(admin)
+    }
+
+    /// For a command that examines or repairs a cluster, which may lack a quorum. It uses the site if
+    /// that is listed, and otherwise any cluster.
+    pub(crate) async fn load_preferring_site(config_file: &Path) -> anyhow::Result<Self> {
+        let (mut admin, config) = Self::read_config(config_file).await?;
+        if !config.rehearsal {
+            let paths = RecordPaths::beside_certificate(&config.credentials);
+            exclude_other_clusters(&mut admin.origins, &paths, &admin.rpc).await;
+        }
+        renew_if_due(&config.credentials, &admin.origins, &admin.credentials).await;
+        Ok(admin)
+    }
+
+    /// For a command that creates a cluster, or that describes every listed origin.
+    pub(crate) async fn load_for_any_cluster(config_file: &Path) -> anyhow::Result<Self> {
+        let (admin, config) = Self::read_config(config_file).await?;
+        renew_if_due(&config.credentials, &admin.origins, &admin.credentials).await;
+        Ok(admin)
+    }
+
+    async fn read_config(config_file: &Path) -> anyhow::Result<(Self, AdminConfig)> {
         let config: AdminConfig = load_config(config_file)?;
         let credentials = load_credentials(&config.credentials)
             .with_context(|| config_file.display().to_string())?;
         config.require_cluster(&credentials);
         splitkey_link::resolve_endpoints(&config.origins).await;
-        renew_if_due(&config.credentials, &config.origins, &credentials).await;
-        Ok(Self {
-            origins: config.origins,
+        let admin = Self {
+            origins: config.origins.clone(),
             rpc: rpc::Client::new(credentials.clone()),
+            probe_client: rpc::Client::new(credentials.clone()),
             credentials,
-        })
+        };
+        Ok((admin, config))
     }
 
     pub(crate) async fn open_session(&self) -> Session {
-        Session::connect(
-            self.origins.clone(),
-            self.credentials.clone(),
-            DEFAULT_TIMEOUT,
-        )
-        .await
+        self.connect_session(DEFAULT_TIMEOUT).await
+    }
+
+    async fn connect_session(&self, timeout: Duration) -> Session {
+        Session::connect(self.origins.clone(), self.probe_client.clone(), timeout).await
     }
 
     /// Sends `request`, which changes nothing, to one origin after another.

@@ -26,6 +26,7 @@ mod first_bootstrap;
 mod issuance;
 mod logging;
 mod renewal;
+mod site_check;
 mod table;
 
 use std::io::Write;
@@ -94,7 +95,7 @@ impl Cli {
             .enable_all()
             .build()?;
         splitkey_link::retain_blocking_threads(runtime.handle());
-        let result = runtime.block_on(self.command.run());
+        let result = runtime.block_on(site_check::run_command(self.command.run()));
         runtime.shutdown_background();
         let _ = logging::LogOutput.flush();
         result

@@ -22,6 +22,7 @@ from regressions.support.identity import (
     publish_package,
     restart_edge,
     start_nodes,
+    use_separate_credential,
     wait_for_content,
     wait_for_log,
     wait_for_mismatch,
@@ -99,7 +100,7 @@ def test_new_cluster_is_refused_until_it_replaces_the_site():
         isolate_origins(cluster, [origin])
         cluster.start_node(origin)
         run_checked(cluster, "bootstrap")
-        publish_package(cluster, b"other")
+        publish_package(cluster, b"other", use_separate_credential(cluster.create_admin_config([origin])))
         run_checked(cluster, "recover", "--accept-data-loss")
         assert set(count_responses(cluster)) == {None}
         restart_edge(cluster, edge)
@@ -165,7 +166,7 @@ def test_dns_server_follows_only_a_replacement():
         backup_directory = back_up_old_package(cluster)
         run_checked(cluster, "origins remove", spare["name"])
         server.wait_for_edges([edge])
-        config = isolate_origins(cluster, [spare])
+        config = use_separate_credential(isolate_origins(cluster, [spare]))
         cluster.start_node(spare)
         run_checked(cluster, "bootstrap", "--first", config=config)
         run_checked(cluster, "revoke", edge["name"], "--force", config=config)
@@ -297,7 +298,7 @@ def test_forced_recovery_ignores_the_longer_log_of_another_cluster():
         for origin in [survivor, *lost_origins]:
             cluster.delete_origin_entry(origin["config"], spare["name"])
         site_config = cluster.create_admin_config([survivor])
-        config = isolate_origins(cluster, [spare])
+        config = use_separate_credential(isolate_origins(cluster, [spare]))
         cluster.start_node(spare)
         run_checked(cluster, "bootstrap", "--first", config=config)
 

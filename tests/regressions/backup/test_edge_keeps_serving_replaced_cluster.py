@@ -14,7 +14,7 @@ from regressions.support.identity import count_responses, publish_package
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("W607", xfail=True)
+@pytest.mark.bug("W607")
 def test_edge_keeps_serving_replaced_cluster():
     with ConsensusCluster(3, 2) as cluster:
         (*former_origins, origin), (edge, other_edge) = cluster.origins, cluster.edges

@@ -35,7 +35,7 @@ def remove_from_site(cluster, origin):
         cluster.wait_until_ready(edge)
 
 
-@pytest.mark.bug("W612", xfail=True)
+@pytest.mark.bug("W612")
 def test_large_fleet_serves_replaced_cluster():
     with FleetCluster(8, 12, edge_settings=EDGE_SETTINGS) as cluster:
         restored_origin, new_origin = cluster.origins[-2:]

@@ -21,6 +21,7 @@ from regressions.support.identity import (
     publish_package,
     restart_edge,
     start_nodes,
+    use_separate_credential,
     wait_for_content,
     wait_for_record,
 )
@@ -101,7 +102,7 @@ def test_revoked_origin_cannot_replace_the_site():
             cluster.kill_node(edge)
         run_checked(cluster, "origins remove", stolen["name"])
         run_checked(cluster, "revoke", stolen["name"], "--force")
-        config = isolate_origins(cluster, [stolen])
+        config = use_separate_credential(isolate_origins(cluster, [stolen]))
         cluster.start_node(stolen)
         run_checked(cluster, "bootstrap", "--replace-site", config=config)
         publish_package(cluster, b"forged", config)
@@ -125,7 +126,7 @@ def test_started_edge_prefers_the_site_to_a_test_cluster():
         *members, spare = cluster.origins
         publish_package(cluster, b"site")
         run_checked(cluster, "origins remove", spare["name"])
-        config = isolate_origins(cluster, [spare])
+        config = use_separate_credential(isolate_origins(cluster, [spare]))
         cluster.start_node(spare)
         run_checked(cluster, "bootstrap", "--first", config=config)
         publish_package(cluster, b"test", config)
@@ -150,7 +151,7 @@ def test_enrolled_edge_knows_the_site_before_its_first_start():
         cluster.start_node(spare)
         result = run_checked(cluster, "bootstrap", "--first", config=config)
         assert "will not name this cluster" in result.output
-        publish_package(cluster, b"test", config)
+        publish_package(cluster, b"test", use_separate_credential(config))
         cluster.kill_node(edge)
         output_directory = cluster.directory / "enrolled"
         run_checked(cluster, "enroll", "new", "--region=r", "--address=127.0.0.1", "--output", output_directory)

@@ -5,6 +5,7 @@ restart is needed"), and even reloads all nodes. The spare machine is then used 
 Expected: "Edges stop trusting a removed origin", so clients get only the confirmed version.
 Got: edges keep the `origins` list with which they started, and clients get the backup's version with status 200.
 With --revoke (known bug K14), the spare origin also revokes the site's origins, and the edges obey it.
+With --replace-site, the restore is no rehearsal. Edges that no longer list the machine must ignore that too.
 --control restarts the edges after their configuration has changed.
 """
 
@@ -23,6 +24,7 @@ from regressions.support.http_client import fetch_when_available
 
 @pytest.mark.bug("W7")
 @pytest.mark.bug("W7", "--revoke")
+@pytest.mark.bug("W619", "--replace-site")
 def test_removed_origin_serves_old_content():
     with Cluster(origin_count=3, edge_count=2) as cluster:
         *members, spare = cluster.origins
@@ -48,7 +50,8 @@ def test_removed_origin_serves_old_content():
         for member in members:
             delete_origin_entry(spare["config"], member)
             delete_origin_entry(spare_admin_config, member)
-        run_checked(cluster, "restore", "--rehearsal", backup_directory, config=spare["config"])
+        purpose = "--replace-site" if "--replace-site" in ARGUMENTS else "--rehearsal"
+        run_checked(cluster, "restore", purpose, backup_directory, config=spare["config"])
         cluster.start_node(spare)
         cluster.wait_until_ready(spare)
         for member in members if "--revoke" in ARGUMENTS else ():

@@ -2,6 +2,8 @@
 
 import collections
 import json
+import re
+import shutil
 from pathlib import Path
 
 from regressions.support.case import require_condition
@@ -51,6 +53,15 @@ def isolate_origins(cluster, origins):
             if other not in origins:
                 cluster.delete_origin_entry(origin["config"], other["name"])
     return cluster.create_admin_config(origins)
+
+
+def use_separate_credential(config):
+    """Gives the admin.toml `config` a copy of its certificate, which has no record of the site. Returns `config`."""
+    text = config.read_text()
+    certificate = re.search(r'^certificate = "(.*)"', text, re.MULTILINE)[1]
+    shutil.copy(config.parent / certificate, config.with_suffix(".pem"))
+    config.write_text(text.replace(f'"{certificate}"', f'"{config.with_suffix(".pem")}"'))
+    return config
 
 
 def start_nodes(cluster, nodes):

@@ -83,6 +83,8 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         PollRevocations::ROUTE,
         PollCluster::ROUTE,
         PollMembers::ROUTE,
+        splitkey_link::cluster_follower::notice::FetchClusterNotice::ROUTE,
+        splitkey_link::cluster_follower::notice::ReportReplacement::ROUTE,
         blocks::POLL_ROUTE,
         blocks::FetchBlocks::ROUTE,
         splitkey_link::plain_http::FetchPlainHttpServers::ROUTE,

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow};
 use futures::future::{select_ok, try_join_all};
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
-    ClusterIdentity, Endpoint, PeerIdentity, Role,
+    ClusterIdentity, Endpoint, ExpectedCluster, PeerIdentity, Role,
     rpc::{Client, Limits, RequestId, Route, Routes, Rpc},
 };
 use tokio::time::Instant;
@@ -203,6 +203,7 @@ impl Node {
         RequestContext { author, id }: RequestContext,
         change: MemberChange,
     ) -> anyhow::Result<()> {
+        self.check_command(&author.expected_cluster)?;
         let id = self.resolve_request_id(id).await?;
         let state = self.storage.state.get_applied().catalog.clone();
         let submit_change = async {
@@ -228,7 +229,8 @@ impl Catalog {
     pub fn router(&self) -> Routes {
         [
             self.create_route(Ping, |_, _, ()| async { Ok(()) }),
-            self.create_route(CheckLeader, |node, _, ()| async move {
+            self.create_route(CheckLeader, |node, context, ()| async move {
+                node.check_command(&context.author.expected_cluster)?;
                 node.find_leader().context("no leader")?;
                 // A removed origin still names its leader for an election timeout.
                 let applied = node.wait_for_barrier().await?;
@@ -266,10 +268,15 @@ impl Catalog {
                     node.recover(node_id, context.id, &options).await
                 },
             ),
-            self.create_route(CreateRequestId, |node, _, ()| async move {
+            self.create_route(CreateRequestId, |node, context, ()| async move {
+                // `recover` states no cluster, and needs an ID to return to a replaced one.
+                if context.author.expected_cluster != ExpectedCluster::AnySite {
+                    node.check_command(&context.author.expected_cluster)?;
+                }
                 Ok(node.create_request_id().await?)
             }),
             self.create_route(CancelRequest, |node, context, (id, subject)| async move {
+                node.check_command(&context.author.expected_cluster)?;
                 let key = context.author.format_revocation_key();
                 let applied = node.wait_for_barrier().await?;
                 anyhow::ensure!(!applied.catalog.is_revoked(&key), "{key} is revoked");

@@ -31,7 +31,14 @@ use super::{
 use crate::state::{CatalogState, Command, FormatVersion, Outcome};
 
 /// A catalog state that includes every command confirmed before its read barrier began.
-pub struct FreshState(Arc<Applied>, Proof);
+pub struct FreshState(Arc<Applied>, Proof, SiteStanding);
+
+#[derive(Clone, Copy, PartialEq)]
+enum SiteStanding {
+    Current,
+    /// The origin knew of a replacement of its cluster when the barrier ended.
+    Replaced,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Proof {
@@ -53,6 +60,14 @@ impl Deref for FreshState {
 pub struct StateVersion(Option<LogId>);
 
 impl FreshState {
+    fn new(node: &Node, applied: Arc<Applied>, proof: Proof) -> Self {
+        let standing = match node.find_replacement(&applied) {
+            Some(_) => SiteStanding::Replaced,
+            None => SiteStanding::Current,
+        };
+        Self(applied, proof, standing)
+    }
+
     /// Whether it may answer a request that one of its open changes affects.
     pub fn covers_open_changes(&self) -> bool {
         self.1 == Proof::Majority
@@ -66,7 +81,10 @@ impl FreshState {
     /// Fails unless this is the cluster that a peer expects, or one that replaces it.
     #[inline]
     pub fn check_cluster(&self, expected: &ExpectedCluster) -> Result<(), ClusterMismatch> {
-        self.0.check_cluster(expected)
+        match self.2 {
+            SiteStanding::Current => self.0.check_cluster(expected),
+            SiteStanding::Replaced => Err(ClusterMismatch::EarlierEpoch),
+        }
     }
 
     pub fn get_checkpoint(&self) -> Option<splitkey_link::Checkpoint> {
@@ -141,6 +159,7 @@ impl Catalog {
 
     /// Applies the other origins' addresses in `peers` in the background, each once it answers.
     pub fn update_addresses(&self, mut peers: Vec<Endpoint>) {
+        self.node.listed_origins.lock().clone_from(&peers);
         peers.retain(|peer| peer.name != self.node.endpoint.name);
         let transport = self.node.transport.clone();
         let members = self.subscribe_cluster().borrow().members.clone();
@@ -184,8 +203,9 @@ impl Catalog {
     pub fn read_barrier(
         &self,
     ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<> {
-        (self.convert_barrier(self.node.barrier.start()))
-            .map_ok(|FreshState(applied, _)| FreshState(applied, Proof::Majority))
+        (self.convert_barrier(self.node.barrier.start())).map_ok(
+            |FreshState(applied, _, standing)| FreshState(applied, Proof::Majority, standing),
+        )
     }
 
     /// Returns the cluster's identity and members after a read barrier, once their version differs
@@ -199,7 +219,10 @@ impl Catalog {
             .node
             .wait_for_cluster_report(expected, known_version)
             .await?;
-        Ok((report, FreshState(applied, Proof::Majority)))
+        Ok((
+            report,
+            FreshState::new(&self.node, applied, Proof::Majority),
+        ))
     }
 
     /// The read barrier of a replica that has stopped: returns its last state if `confirm` does. That must
@@ -210,7 +233,7 @@ impl Catalog {
     ) -> Option<FreshState> {
         let applied = self.node.storage.state.get_applied();
         let is_current = confirm(StateVersion(applied.progress.log_id)).await;
-        is_current.then_some(FreshState(applied, Proof::Majority))
+        is_current.then(|| FreshState::new(&self.node, applied, Proof::Majority))
     }
 
     pub(super) fn convert_barrier<Barrier: Future<Output = BarrierResult> + Send + Unpin>(
@@ -220,7 +243,7 @@ impl Catalog {
         let node = self.node.clone();
         barrier.map(move |applied| {
             let applied = applied.ok_or_else(|| Unavailable(node.describe_unavailability()))?;
-            Ok(FreshState(applied, Proof::GroupOrMajority))
+            Ok(FreshState::new(&node, applied, Proof::GroupOrMajority))
         })
     }
 

@@ -152,8 +152,10 @@ impl Node {
             (catalog.get_revoked_edges().range(prefix.clone()..))
                 .map_while(|key| Some(key.strip_prefix(&prefix)?.to_owned())),
         );
+        let replacement = (self.find_replacement(applied)).map(|_| ClusterMismatch::EarlierEpoch);
         // Followers of release 0.4.0 get the last two instead of the checkpoint.
         let content = (
+            replacement.is_some(),
             &members,
             &revoked_origins,
             checkpoint,
@@ -165,7 +167,7 @@ impl Node {
             checkpoint,
             members,
             revoked_origins,
-            mismatch: applied.check_cluster(expected).err(),
+            mismatch: applied.check_cluster(expected).err().or(replacement),
         }
     }
 
@@ -179,6 +181,7 @@ impl Node {
             self.storage.state.subscribe_applied(),
             self.view.subscribe(),
         );
+        let mut replacements = self.replacement.subscribe();
         let change = async {
             loop {
                 let applied = states.borrow_and_update().clone();
@@ -190,6 +193,7 @@ impl Node {
                 tokio::select! {
                     _ = states.changed() => {}
                     _ = views.changed() => {}
+                    _ = replacements.changed() => {}
                 }
             }
         };

@@ -65,6 +65,7 @@ pub use self::{
     errors::{ProposeError, Unavailable},
     handle::{BarrierHandle, BarrierSchedule},
     read_groups::PreparedCommit,
+    replacement::{EvidenceSource, Replacement},
     restart_check::fetch_awaited_origins,
     restore::{RestorePurpose, restore_catalog},
     storage::{BlobIndex, ReleasedBlobs, RestoreDirectory, RetainedBlobs},

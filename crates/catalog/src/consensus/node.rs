@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use openraft::{Instant, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use splitkey_link::{ClusterIdentity, Credentials, Endpoint, rpc::RequestId};
+use splitkey_link::{Credentials, Endpoint, rpc::RequestId};
 use tokio::{
     sync::{Mutex as AsyncMutex, watch},
     time::sleep,
@@ -22,6 +22,7 @@ use super::{
     errors::Unavailable,
     network::Network,
     position::{Position, SharedPosition},
+    replacement::ReplacementEvidence,
     silence::SilenceProbes,
     slow_members::Verdicts,
     storage::{Applied, StateMachine, Storage},
@@ -33,13 +34,6 @@ use super::{
 const SETTLED_TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
-
-/// A cluster that replaces this one, and runs at the address of the member `origin`.
-pub struct Replacement {
-    pub origin: String,
-    pub identity: ClusterIdentity,
-    pub report_time: std::time::Instant,
-}
 
 pub struct Node {
     pub config: ConsensusConfig,
@@ -56,8 +50,12 @@ pub struct Node {
     pub leaving_origin: Mutex<Option<(String, Option<RequestId>)>>,
     /// Why the last attempt at recovery did not proceed.
     pub recovery_failure: Mutex<Option<String>>,
-    /// The latest that this origin has seen as the leader.
-    pub replacement: Mutex<Option<Replacement>>,
+    /// It counts only while [`Self::find_replacement`] returns it.
+    pub replacement: watch::Sender<Option<ReplacementEvidence>>,
+    /// Keeps a replacement that is followed across restarts.
+    pub replacement_path: std::path::PathBuf,
+    /// The origins in the configuration file at its last reload.
+    pub listed_origins: Mutex<Vec<Endpoint>>,
     /// The origins that a recovery waits for even if they are not members. Until an incarnation of this
     /// process has joined the cluster, its disk may be from before any of them was added.
     pub awaited_origins: Mutex<Vec<Endpoint>>,
@@ -100,6 +98,7 @@ impl Node {
             position.clone(),
             config.catalog_cache_size.as_u64() as usize,
         )?;
+        let replacement_path = directory.join("replacement-1");
         let (store, name) = (storage.state.clone(), &endpoint.name);
         let barrier = Barrier::create(&config, name, store, position.clone(), transport.clone())?;
         Ok(Self {
@@ -107,6 +106,7 @@ impl Node {
             leadership_start: Mutex::default(),
             storage,
             awaited_origins: Mutex::new(transport.configured.clone()),
+            listed_origins: Mutex::new(transport.configured.clone()),
             endpoint: transport.resolve_endpoint(&endpoint),
             transport,
             config,
@@ -123,7 +123,8 @@ impl Node {
             unchecked_incarnation: Mutex::default(),
             leaving_origin: Mutex::default(),
             recovery_failure: Mutex::default(),
-            replacement: Mutex::default(),
+            replacement: watch::Sender::new(ReplacementEvidence::read_file(&replacement_path)),
+            replacement_path,
             raft: Mutex::default(),
             restart_lock: AsyncMutex::default(),
         })

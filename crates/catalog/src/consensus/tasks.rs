@@ -37,6 +37,7 @@ impl Node {
             self.run_promotion(),
             self.run_format_upgrade(),
             self.run_rehearsal_marking(),
+            self.run_replacement_expiry(),
             self.run_read_groups(),
             self.run_leader_placement(),
             self.run_delay_reports(),

@@ -5,13 +5,13 @@ use std::{collections::BTreeSet, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, ClusterMismatch, Endpoint, ExpectedCluster, Role,
+    Checkpoint, ClusterIdentity, ClusterMismatch, Endpoint, ExpectedCluster, Role,
     revocation::PollRevocations,
     rpc::{Route, Rpc},
 };
 
 /// The origin replies once its report has another version or after [`Self::MAX_WAIT`], and only
-/// with a quorum. It answers a peer that expects another cluster too.
+/// with a quorum. It answers a peer that expects another cluster too. Release 0.5.0 refuses publishers.
 pub struct PollCluster;
 
 impl PollCluster {
@@ -22,7 +22,7 @@ impl PollCluster {
 impl Rpc for PollCluster {
     const ROUTE: Route = Route {
         path: "/{role}/cluster",
-        roles: &[Role::Edge, Role::Steering, Role::Admin],
+        roles: &[Role::Edge, Role::Steering, Role::Admin, Role::Publisher],
         ..PollRevocations::ROUTE
     };
     type Request = ClusterQuery;
@@ -44,8 +44,32 @@ pub struct ClusterReport {
     pub checkpoint: Option<Checkpoint>,
     pub members: Vec<Endpoint>,
     pub revoked_origins: BTreeSet<String>,
-    /// Why the origin does not satisfy [`ClusterQuery::expected`].
+    /// Why the origin does not satisfy [`ClusterQuery::expected`]. One that knows of a replacement of
+    /// its cluster satisfies no query.
     pub mismatch: Option<ClusterMismatch>,
+}
+
+impl ClusterReport {
+    pub fn get_identity(&self) -> Option<ClusterIdentity> {
+        self.checkpoint.map(|checkpoint| checkpoint.identity)
+    }
+
+    pub fn has_member(&self, name: &str) -> bool {
+        self.members.iter().any(|member| member.name == name)
+    }
+
+    pub fn is_declared_replacement(&self) -> bool {
+        (self.get_identity()).is_some_and(|identity| identity.replaces_cluster(None))
+    }
+
+    /// Tells whether a peer that has no record, and lists `origins`, may take this cluster for the site.
+    /// Two disjoint clusters cannot both have most of them as members.
+    pub fn is_default_site(&self, origins: &[Endpoint]) -> bool {
+        let members = origins
+            .iter()
+            .filter(|origin| self.has_member(&origin.name));
+        2 * members.count() > origins.len() || self.is_declared_replacement()
+    }
 }
 
 /// What release 0.4.0 has instead of [`PollCluster`]. It takes the known version.

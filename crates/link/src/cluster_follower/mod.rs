@@ -2,6 +2,7 @@
 //! requires that identity of every origin, and changes it only for a cluster that replaces it.
 
 pub mod messages;
+pub mod notice;
 mod record_file;
 mod state;
 
@@ -11,14 +12,19 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::{
     messages::{ClusterQuery, ClusterReport, PollCluster, PollMembers},
+    notice::transfer_notice,
     state::{FollowerState, ReportOutcome},
 };
-pub use self::{record_file::RecordPaths, state::ClusterRecord};
+pub use self::{
+    record_file::{RecordPaths, read_checked_file, write_checked_file},
+    state::ClusterRecord,
+};
 use crate::{
     Credentials, Endpoint, ExpectedCluster,
     rpc::{Client, Error},
@@ -29,6 +35,13 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// For an origin of a release before 0.4.0. Each such poll logs an error.
 const UNSUPPORTED_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// For each member of a replaced cluster that the configuration does not list.
+const NOTICE_ATTEMPT_COUNT: usize = 20;
+const NOTICE_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Why a node that has recorded no identity refuses a cluster.
+pub const UNPROVEN_SITE_MESSAGE: &str = "nothing shows that the origin's cluster is the site. If it is, \
+     list only its members under `origins`, and restart this node";
 
 pub struct ClusterFollower {
     state: watch::Sender<FollowerState>,
@@ -59,6 +72,11 @@ impl ClusterFollower {
         self.state.borrow().list_followed_origins()
     }
 
+    /// Like [`Self::list_origins`], but empty until the node knows which cluster is the site.
+    pub fn list_serving_origins(&self) -> Vec<Endpoint> {
+        self.state.borrow().list_serving_origins()
+    }
+
     /// Returns once the node follows another cluster or epoch than at the first poll of this future.
     pub async fn wait_for_other_cluster(&self) {
         let get_identity = |state: &FollowerState| Some(state.record.checkpoint?.identity);
@@ -82,9 +100,9 @@ impl ClusterFollower {
         (self.state).send_modify(|state| state.set_configured_origins(origins));
     }
 
-    /// Adds `origins`, or replaces their addresses.
-    pub fn extend_configured_origins(&self, origins: &[Endpoint]) {
-        (self.state).send_modify(|state| state.extend_configured_origins(origins));
+    /// Like [`Self::set_configured_origins`], but a member that `origins` omit stays until its removal.
+    pub fn update_configured_origins(&self, origins: &[Endpoint]) {
+        (self.state).send_modify(|state| state.update_configured_origins(origins));
     }
 
     /// Stops polling these origins while they are followed. The caller must vary them, so that a
@@ -108,11 +126,39 @@ impl ClusterFollower {
                 });
             }
         };
-        tokio::join!(self.watch_origins(update_polls), self.save_records());
+        tokio::join!(
+            self.watch_origins(update_polls),
+            self.save_records(),
+            self.notify_former_members(&client)
+        );
+    }
+
+    /// Tells the members of a replaced cluster that are no longer polled. Never returns.
+    async fn notify_former_members(&self, client: &Client) {
+        let notify_member = async |member: Endpoint| {
+            for attempt_index in 0..NOTICE_ATTEMPT_COUNT {
+                let sources = self.list_origins();
+                if let Some(source) = sources.iter().cycle().nth(attempt_index)
+                    && transfer_notice(client, source, &member).await
+                {
+                    return;
+                }
+                sleep(NOTICE_RETRY_INTERVAL).await;
+            }
+        };
+        let mut states = self.state.subscribe();
+        loop {
+            let _ = states
+                .wait_for(|state| !state.former_members.is_empty())
+                .await;
+            let mut members = Vec::new();
+            (self.state).send_modify(|state| members = std::mem::take(&mut state.former_members));
+            join_all(members.into_iter().map(notify_member)).await;
+        }
     }
 
     async fn poll_origin(self: Arc<Self>, client: Client, origin: Endpoint) {
-        let (mut known_version, mut logged_mismatch) = (None, None);
+        let (mut known_version, mut logged_refusal, mut source_index) = (None, None, 0);
         loop {
             let next_poll = sleep(MIN_POLL_INTERVAL);
             let expected = self.state.borrow().record.get_expected_cluster();
@@ -120,7 +166,10 @@ impl ClusterFollower {
                 expected,
                 known_version: known_version.take(),
             };
-            let result = fetch_report(&client, &origin, &query).await;
+            let result = tokio::select! {
+                result = fetch_report(&client, &origin, &query) => result,
+                () = self.wait_for_other_cluster() => continue,
+            };
             // The node's other requests report an unreachable origin.
             if let Err(error) = &result
                 && error.is_unknown_route()
@@ -130,14 +179,23 @@ impl ClusterFollower {
             }
             if let Ok(report) = result {
                 let (version, mismatch) = (report.version, report.mismatch);
-                if self.apply_report(&origin.name, expected, report) != ReportOutcome::Outdated {
+                let sources = self.state.borrow().list_notice_sources(&report);
+                let outcome = self.apply_report(&origin.name, expected, report);
+                if outcome != ReportOutcome::Outdated {
                     known_version = Some(version);
-                    if std::mem::replace(&mut logged_mismatch, mismatch) != mismatch
-                        && let Some(mismatch) = mismatch
-                    {
+                    let refusal = match outcome {
+                        ReportOutcome::Unproven => Some(UNPROVEN_SITE_MESSAGE.to_owned()),
+                        _ => mismatch.map(|mismatch| mismatch.to_string()),
+                    };
+                    if let Some(cause) = refusal.as_ref().filter(|_| refusal != logged_refusal) {
                         let record = &self.record_paths;
-                        tracing::warn!(%origin, %record, "not using the origin: {mismatch}");
+                        tracing::warn!(%origin, %record, "not using the origin: {cause}");
                     }
+                    logged_refusal = refusal;
+                }
+                if !sources.is_empty() {
+                    let source = &sources[source_index % sources.len()];
+                    source_index += usize::from(!transfer_notice(&client, source, &origin).await);
                 }
             }
             next_poll.await;
@@ -172,7 +230,8 @@ impl ClusterFollower {
         loop {
             let change = states.wait_for(|FollowerState { record, .. }| {
                 record.checkpoint != saved_record.checkpoint
-                    || record.members.is_empty() != saved_record.members.is_empty()
+                    || !(record.members.iter().map(|member| &member.name))
+                        .eq(saved_record.members.iter().map(|member| &member.name))
                     || record.revoked_origins != saved_record.revoked_origins
             });
             let record = change.await.expect("`self` has the sender").record.clone();

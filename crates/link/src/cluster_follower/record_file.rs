@@ -8,6 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use serde::{Serialize, de::DeserializeOwned};
+
 use super::ClusterRecord;
 use crate::{Checkpoint, CredentialFiles};
 
@@ -21,7 +23,7 @@ pub struct RecordPaths {
 }
 
 impl RecordPaths {
-    /// For a node without a data directory, and for an administrator.
+    /// For a node without a data directory, and for a command.
     pub fn beside_certificate(credentials: &CredentialFiles) -> Self {
         let path = credentials.certificate.with_extension("cluster-1");
         Self {
@@ -43,12 +45,12 @@ impl RecordPaths {
             checkpoint: Some(checkpoint),
             ..ClusterRecord::default()
         };
-        write_record(&self.initial, &record)
+        write_checked_file(&self.initial, &record)
     }
 
     /// Blocks. The certificate's directory may be read-only, so the initial record is optional.
-    pub(super) fn write_record(&self, record: &ClusterRecord) -> io::Result<()> {
-        let result = write_record(&self.current, record);
+    pub fn write_record(&self, record: &ClusterRecord) -> io::Result<()> {
+        let result = write_checked_file(&self.current, record);
         let get_identity = |checkpoint: Checkpoint| checkpoint.identity;
         if let Some(checkpoint) = record.checkpoint
             && read_record(&self.initial).checkpoint.map(get_identity) != Some(checkpoint.identity)
@@ -69,9 +71,14 @@ impl fmt::Display for RecordPaths {
     }
 }
 
-/// Returns an empty record if the file is absent, unreadable or damaged. The node then follows the
-/// first cluster that answers, as a new one does.
+/// Returns an empty record if the file is absent, unreadable or damaged. The node then chooses
+/// a cluster as a new one does.
 fn read_record(path: &Path) -> ClusterRecord {
+    read_checked_file(path)
+}
+
+/// Reads what [`write_checked_file`] wrote. Returns the default if the file is absent, unreadable or damaged.
+pub fn read_checked_file<T: DeserializeOwned + Default>(path: &Path) -> T {
     let record = fs::read(path).and_then(|content| {
         let (hash, encoding) = content.split_at(content.len().min(blake3::OUT_LEN));
         (postcard::from_bytes_exact(encoding).ok())
@@ -82,12 +89,12 @@ fn read_record(path: &Path) -> ClusterRecord {
         if error.kind() != io::ErrorKind::NotFound {
             tracing::warn!("ignoring the record of the cluster in {path:?}: {error}");
         }
-        ClusterRecord::default()
+        T::default()
     })
 }
 
 /// Writes `BLAKE3 hash of the rest ‖ record`, atomically and durably. Blocks.
-fn write_record(path: &Path, record: &ClusterRecord) -> io::Result<()> {
+pub fn write_checked_file(path: &Path, record: &impl Serialize) -> io::Result<()> {
     let encoding = postcard::to_vec(record).expect("the record has a postcard encoding");
     let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(Path::new("/"));
@@ -114,7 +121,7 @@ mod tests {
             members: vec![Default::default()],
             revoked_origins: ["stolen".into()].into(),
         };
-        write_record(&path, &record).unwrap();
+        write_checked_file(&path, &record).unwrap();
         assert_eq!(read_record(&path), record);
         let content = fs::read(&path).unwrap();
         for index in 0..content.len() {

@@ -23,8 +23,28 @@ impl ClusterRecord {
         (self.checkpoint).map_or(ExpectedCluster::AnySite, ExpectedCluster::Site)
     }
 
+    /// Tells whether a node that starts with this record and `configured` accepts the cluster of
+    /// `reporter`, whose `report` has no mismatch.
+    pub fn accepts_cluster(
+        &self,
+        reporter: &str,
+        report: &ClusterReport,
+        configured: &[Endpoint],
+    ) -> bool {
+        FollowerState::new(self.clone(), configured.to_vec(), false).is_entitled(reporter, report)
+    }
+
+    /// Tells whether the node knows which cluster is the site.
+    fn names_site(&self) -> bool {
+        self.checkpoint.is_some() || !self.members.is_empty()
+    }
+
+    fn has_member(&self, name: &str) -> bool {
+        self.members.iter().any(|member| member.name == name)
+    }
+
     fn may_be_member(&self, name: &str) -> bool {
-        self.members.is_empty() || self.members.iter().any(|member| member.name == name)
+        self.members.is_empty() || self.has_member(name)
     }
 }
 
@@ -33,11 +53,17 @@ pub enum ReportOutcome {
     Applied,
     /// The origin has checked an earlier record, and must be asked again.
     Outdated,
+    /// The record has no identity, and nothing else shows that the origin's cluster is the site.
+    Unproven,
 }
 
 pub struct FollowerState {
     pub record: ClusterRecord,
     configured_origins: Vec<Endpoint>,
+    /// The origins that a reload has deleted. They count as configured while they may be members.
+    unlisted_origins: Vec<Endpoint>,
+    /// Whether the configuration lists none of the recorded members, and none has answered since the start.
+    may_have_outdated_members: bool,
     discovers_origins: bool,
     /// The origins whose last report was refused.
     refused_names: BTreeSet<String>,
@@ -45,6 +71,8 @@ pub struct FollowerState {
     unconfirmed_names: BTreeSet<String>,
     /// The origins that need no poll while they are followed.
     pub skipped_names: BTreeSet<String>,
+    /// The members of a replaced cluster that still need a notice, and that no poll reaches.
+    pub former_members: Vec<Endpoint>,
 }
 
 /// Returns `preferred`, followed by those of `others` that have another name.
@@ -57,12 +85,16 @@ fn merge_origins(preferred: &[Endpoint], others: &[Endpoint]) -> Vec<Endpoint> {
 impl FollowerState {
     pub fn new(record: ClusterRecord, configured: Vec<Endpoint>, discovers_origins: bool) -> Self {
         Self {
+            may_have_outdated_members: !(configured.iter())
+                .any(|origin| record.has_member(&origin.name)),
+            unlisted_origins: Vec::new(),
             record,
             configured_origins: configured,
             discovers_origins,
             refused_names: BTreeSet::new(),
             unconfirmed_names: BTreeSet::new(),
             skipped_names: BTreeSet::new(),
+            former_members: Vec::new(),
         }
     }
 
@@ -70,18 +102,25 @@ impl FollowerState {
         self.configured_origins = origins.to_vec();
     }
 
-    /// Adds `origins`, or replaces their addresses.
-    pub fn extend_configured_origins(&mut self, origins: &[Endpoint]) {
-        self.configured_origins = merge_origins(origins, &self.configured_origins);
+    /// Like [`Self::set_configured_origins`], but a member that `origins` omit stays until its removal.
+    pub fn update_configured_origins(&mut self, origins: &[Endpoint]) {
+        let previous = merge_origins(&self.configured_origins, &self.unlisted_origins);
+        self.unlisted_origins = merge_origins(origins, &previous).split_off(origins.len());
+        self.set_configured_origins(origins);
+        self.forget_unlisted_nonmembers();
+    }
+
+    fn forget_unlisted_nonmembers(&mut self) {
+        (self.unlisted_origins).retain(|origin| self.record.may_be_member(&origin.name));
     }
 
     /// Includes the configured nonmembers, because a cluster that replaces the site may run on them.
     /// A configured address takes precedence.
     pub fn list_polled_origins(&self) -> Vec<Endpoint> {
-        let mut origins = match self.discovers_origins {
-            true => merge_origins(&self.configured_origins, &self.record.members),
-            false => self.configured_origins.clone(),
-        };
+        let mut origins = merge_origins(&self.configured_origins, &self.unlisted_origins);
+        if self.discovers_origins {
+            origins = merge_origins(&origins, &self.record.members);
+        }
         origins.retain(|origin| !self.record.revoked_origins.contains(&origin.name));
         origins
     }
@@ -94,6 +133,40 @@ impl FollowerState {
                 && !self.unconfirmed_names.contains(name)
         });
         origins
+    }
+
+    /// Returns the origins that may answer clients. Without a record, an origin of any cluster would.
+    pub fn list_serving_origins(&self) -> Vec<Endpoint> {
+        match self.record.names_site() {
+            true => self.list_followed_origins(),
+            false => Vec::new(),
+        }
+    }
+
+    /// Returns the origins whose notice would show the sender of `report` that its cluster is replaced.
+    /// It believes only origins that it knows, so its members come first.
+    pub fn list_notice_sources(&self, report: &ClusterReport) -> Vec<Endpoint> {
+        let reported = report.get_identity();
+        let is_replaced = reported.is_none_or(|reported| !reported.is_rehearsal)
+            && (self.record.checkpoint)
+                .is_some_and(|known| known.identity.replaces_cluster(reported.as_ref()));
+        let mut sources = self.list_followed_origins();
+        sources.retain(|_| is_replaced);
+        sources.sort_by_key(|origin| !report.has_member(&origin.name));
+        sources
+    }
+
+    /// Tells whether `reporter` may speak for the site. If the record has an identity, the origin checks that.
+    fn is_entitled(&self, reporter: &str, report: &ClusterReport) -> bool {
+        // A cluster of release 0.4.0 can show nothing but its members.
+        let is_first_choice = match report.checkpoint {
+            None if self.record.members.is_empty() => true,
+            _ => report.is_default_site(&self.configured_origins),
+        };
+        self.record.checkpoint.is_some()
+            || self.record.has_member(reporter)
+            || report.is_declared_replacement()
+            || self.may_have_outdated_members && is_first_choice
     }
 
     /// Returns those of [`Self::list_polled_origins`] that need a poll now.
@@ -123,13 +196,13 @@ impl FollowerState {
         if expected != self.record.get_expected_cluster() && reported != known {
             return ReportOutcome::Outdated;
         }
-        // Until the site has an identity, only its members and a declared replacement speak for it.
-        let is_entitled = known.is_some()
-            || self.record.may_be_member(reporter)
-            || reported.is_some_and(|reported| reported.identity.replacement_epoch > 0);
-        if report.mismatch.is_some() || !is_entitled {
+        if report.mismatch.is_some() {
             self.refused_names.insert(reporter.into());
             return ReportOutcome::Applied;
+        }
+        if !self.is_entitled(reporter, &report) {
+            self.refused_names.insert(reporter.into());
+            return ReportOutcome::Unproven;
         }
         let (mut is_newest, mut revoked_origins) = (true, report.revoked_origins);
         if let Some((known, reported)) = known.zip(reported) {
@@ -146,11 +219,21 @@ impl FollowerState {
         self.refused_names.remove(reporter);
         self.unconfirmed_names.remove(reporter);
         if is_newest && report.members.iter().any(|member| member.name == reporter) {
+            let mut former_members = self.list_polled_origins();
+            let is_replaced = known
+                .zip(reported)
+                .is_some_and(|(known, reported)| known.identity != reported.identity);
+            former_members.retain(|origin| is_replaced && self.record.has_member(&origin.name));
             self.record = ClusterRecord {
                 checkpoint: reported,
                 members: report.members,
                 revoked_origins,
             };
+            self.may_have_outdated_members = false;
+            self.forget_unlisted_nonmembers();
+            let polled = self.list_polled_origins();
+            former_members.retain(|origin| !polled.contains(origin));
+            self.former_members.append(&mut former_members);
         }
         ReportOutcome::Applied
     }
@@ -204,6 +287,7 @@ mod tests {
     #[test]
     fn members_are_followed_and_removed_origins_are_still_polled() {
         let (mut state, site) = (create_state("abc"), create_checkpoint(1, 0, 0));
+        poll_origin(&mut state, "a", "abc", site);
         assert_eq!(poll_origin(&mut state, "a", "ad", site), "ad");
         assert_eq!(state.list_polled_origins(), create_endpoints("abcd"));
         assert_eq!(poll_origin(&mut state, "d", "acd", site), "acd");
@@ -255,7 +339,7 @@ mod tests {
     fn reply_to_an_earlier_record_changes_nothing() {
         let mut state = create_state("ab");
         let (site, expected) = (create_checkpoint(1, 0, 0), ExpectedCluster::AnySite);
-        poll_origin(&mut state, "a", "a", site);
+        poll_origin(&mut state, "a", "ab", site);
         let report = create_report(expected, "b", Some(create_checkpoint(2, 0, 0)));
         let outcome = state.apply_report("b", expected, report);
         assert_eq!(outcome, ReportOutcome::Outdated);
@@ -269,6 +353,70 @@ mod tests {
         later.position.index += 1;
         poll_origin(&mut state, "a", "ab", later);
         assert_eq!(poll_origin(&mut state, "b", "abc", earlier), "ab");
+    }
+
+    #[test]
+    fn node_without_a_record_follows_only_the_cluster_of_most_listed_origins() {
+        let mut state = create_state("abcd");
+        poll_origin(&mut state, "c", "cd", create_checkpoint(2, 0, 0));
+        assert_eq!(state.list_serving_origins(), []);
+        poll_origin(&mut state, "a", "abd", create_checkpoint(1, 0, 0));
+        assert_eq!(state.list_serving_origins(), create_endpoints("abd"));
+    }
+
+    #[test]
+    fn recorded_members_without_an_identity_yield_to_a_configuration_that_lists_none_of_them() {
+        let record = ClusterRecord {
+            members: create_endpoints("a"),
+            ..ClusterRecord::default()
+        };
+        let start =
+            |configured| FollowerState::new(record.clone(), create_endpoints(configured), true);
+        assert_eq!(poll_origin(&mut start("b"), "b", "b", None), "b");
+        assert_eq!(poll_origin(&mut start("abc"), "b", "bc", None), "a");
+        let mut state = start("b");
+        poll_origin(&mut state, "a", "a", None);
+        assert_eq!(poll_origin(&mut state, "b", "b", None), "a");
+    }
+
+    #[test]
+    fn origin_that_a_reload_deletes_is_polled_only_while_it_is_a_member() {
+        let mut state =
+            FollowerState::new(ClusterRecord::default(), create_endpoints("abc"), false);
+        let site = create_checkpoint(1, 0, 0);
+        poll_origin(&mut state, "a", "ab", site);
+        state.update_configured_origins(&create_endpoints("a"));
+        assert_eq!(state.list_polled_origins(), create_endpoints("ab"));
+        poll_origin(&mut state, "a", "a", site);
+        assert_eq!(state.list_polled_origins(), create_endpoints("a"));
+    }
+
+    #[test]
+    fn only_a_replaced_cluster_gets_a_notice() {
+        let mut state = create_state("abcd");
+        poll_origin(&mut state, "c", "cd", create_checkpoint(1, 5, 5));
+        for (checkpoint, expected_names) in [
+            (Some(create_checkpoint(1, 0, 0)), "dc"),
+            (None, "dc"),
+            (Some(create_checkpoint(1, 5, 5)), ""),
+            (Some(create_checkpoint(2, 9, 9)), ""),
+        ] {
+            let report = create_report(ExpectedCluster::AnySite, "abd", checkpoint);
+            assert_eq!(
+                state.list_notice_sources(&report),
+                create_endpoints(expected_names)
+            );
+        }
+    }
+
+    #[test]
+    fn discovered_members_of_a_replaced_cluster_need_a_notice() {
+        let mut state = create_state("ab");
+        poll_origin(&mut state, "a", "abcd", create_checkpoint(1, 0, 0));
+        poll_origin(&mut state, "a", "abc", create_checkpoint(1, 0, 0));
+        assert_eq!(state.former_members, []);
+        poll_origin(&mut state, "b", "b", create_checkpoint(1, 5, 5));
+        assert_eq!(state.former_members, create_endpoints("c"));
     }
 
     #[test]

@@ -205,7 +205,8 @@ async fn revoke_credential(
 
 /// Makes `routes` refuse peers with one of `roles` until a read barrier has succeeded, because a
 /// restarted origin's list may be old. A later loss of the quorum refuses nothing, so that responses
-/// can finish. Peers of any role are refused if they expect another cluster.
+/// can finish. Peers of any role are refused if they expect another cluster, and commands also if
+/// this cluster has been replaced.
 pub fn require_revocation_list(
     routes: Routes,
     roles: &'static [Role],
@@ -226,6 +227,9 @@ async fn authorize_peer(
     if roles.contains(&peer.role) && !has_caught_up.load(Ordering::Acquire) {
         (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
         has_caught_up.store(true, Ordering::Release);
+    }
+    if matches!(peer.role, Role::Admin | Role::Publisher) {
+        (catalog.check_command(&peer.expected_cluster)).map_err(reject_as_unavailable)?;
     }
     let states = catalog.subscribe();
     let state = states.borrow();

@@ -25,7 +25,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let admin = Admin::load(&arguments.admin.config).await?;
+    let admin = Admin::load_for_any_cluster(&arguments.admin.config).await?;
     // No file can show that this is the first: another administrator may have run an earlier one.
     let history = match arguments.first {
         true => SiteHistory::None,
@@ -53,7 +53,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let config: AdminConfig = load_config(&arguments.admin.config)?;
     if let Err(error) = record_bootstrapped_site(&admin, &config.credentials).await {
-        tracing::warn!("`enroll` will not name this cluster to new nodes: {error:#}");
+        tracing::warn!(
+            "commands refuse this cluster, and `enroll` will not name this cluster to new nodes: {error:#}"
+        );
     }
     Ok(())
 }

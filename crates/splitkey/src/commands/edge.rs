@@ -90,6 +90,7 @@ impl ConfigFile for EdgeConfig {
 impl Daemon for EdgeNode {
     type Config = EdgeConfig;
     const ROLE: Role = Role::Edge;
+    const RELOADABLE_KEYS: &[&str] = &["origins"];
     const HANDOVER_ORDER: HandoverOrder = HandoverOrder::AfterReady;
 
     fn get_common_keys(config: &EdgeConfig) -> CommonKeys<'_> {
@@ -134,6 +135,11 @@ impl Daemon for EdgeNode {
 
     fn list_members(&self) -> Vec<Endpoint> {
         self.list_members()
+    }
+
+    fn reload(&self, config: &EdgeConfig) -> anyhow::Result<()> {
+        self.update_configured_origins(&config.origins);
+        Ok(())
     }
 
     fn update_configured_origins(&self, origins: &[Endpoint]) {

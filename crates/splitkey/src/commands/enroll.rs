@@ -40,7 +40,7 @@ pub struct Arguments {
     lifetime: Option<Duration>,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let name = &arguments.name;
     ensure!(
         arguments.prefix.is_empty() || matches!(arguments.role, RoleArgument::Publisher),
@@ -60,7 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let previous = PreviousEnrollment::load(&arguments.config, role, name)?;
     let admin_config: AdminConfig = load_config(&arguments.config)?;
     let mut enrollment = Enrollment {
-        origins: admin_config.origins,
+        origins: admin_config.origins.clone(),
         authority: load_authority(site_directory)?,
         lifetime: (arguments.lifetime.or(previous.find_lifetime())).unwrap_or(DEFAULT_LIFETIME),
     };
@@ -126,8 +126,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             String::new()
         }
     };
-    if matches!(role, Role::Edge | Role::Steering) {
-        copy_site_record(&admin_config.credentials, directory, role)?;
+    if role != Role::Origin {
+        copy_site_record(&admin_config, directory, role).await?;
     }
     previous.replace_record(&read_pem(
         &directory.join(get_credential_files(role).certificate),

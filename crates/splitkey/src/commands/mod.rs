@@ -138,7 +138,7 @@ impl Command {
             Self::Recover(arguments) => recover::run(arguments).await,
             Self::Dev(arguments) => dev::run(arguments).await,
             Self::Init(arguments) => init::run(arguments),
-            Self::Enroll(arguments) => enroll::run(arguments),
+            Self::Enroll(arguments) => enroll::run(arguments).await,
             Self::Edges(action) => edges::run(action).await,
             Self::RotateCa(arguments) => rotate_ca::run(arguments),
             Self::Revoke(arguments) => revoke::run(arguments).await,

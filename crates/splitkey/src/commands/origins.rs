@@ -73,7 +73,10 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
     | Action::Add { admin, .. }
     | Action::Remove { admin, .. }
     | Action::DeclareStopped { admin, .. }) = &action;
-    let Admin { rpc, origins, .. } = Admin::load(&admin.config).await?;
+    let Admin { rpc, origins, .. } = match action {
+        Action::List { .. } => Admin::load_preferring_site(&admin.config).await?,
+        _ => Admin::load(&admin.config).await?,
+    };
     match action {
         Action::List { json, .. } => {
             let status = admin::get_status(&rpc, &origins).await?;

@@ -21,7 +21,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Admin { rpc, origins, .. } = Admin::load(&arguments.admin.config).await?;
+    let Admin { rpc, origins, .. } = Admin::load_preferring_site(&arguments.admin.config).await?;
     let options = RecoveryOverride {
         lost_origins: arguments.without.into_iter().collect(),
         accept_data_loss: arguments.accept_data_loss,

@@ -8,9 +8,12 @@ use splitkey_admin_api::{
     summary::ProblemGroup,
     view::{Cell, Row},
 };
+use splitkey_link::cluster_follower::RecordPaths;
 
 use crate::{
-    admin::{Admin, AdminArguments},
+    admin::{Admin, AdminArguments, AdminConfig},
+    config::load_config,
+    site_check::describe_absent_site,
     table::format_table,
 };
 
@@ -24,7 +27,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let admin = Admin::load(&arguments.admin.config).await?;
+    let admin = Admin::load_for_any_cluster(&arguments.admin.config).await?;
     splitkey_link::resolve_all_endpoints(&admin.origins).await;
     let status = super::edges::collect_fleet_status(&admin, &arguments.admin.config).await;
     let text = match arguments.json {
@@ -32,6 +35,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         false => format_status(&status),
     };
     std::io::stdout().write_all(text.as_bytes())?;
+    let config: AdminConfig = load_config(&arguments.admin.config)?;
+    let paths = RecordPaths::beside_certificate(&config.credentials);
+    let expected = paths.read_record().get_expected_cluster();
+    if !config.rehearsal && expected.check_epoch(status.identity.as_ref()).is_err() {
+        splitkey_publisher::print_diagnostic!("{}", describe_absent_site(&paths));
+    }
     ensure!(
         status.generation.is_some(),
         "no reachable origin has a quorum"

@@ -259,6 +259,12 @@ impl<D: Daemon> Process<D> {
                 continue;
             };
             let mut changed = D::get_common_keys(&config).origins.to_vec();
+            let is_listed =
+                |origin: &Endpoint| changed.iter().any(|other| other.name == origin.name);
+            if !adopted.iter().all(is_listed) {
+                adopted.retain(is_listed);
+                self.node.update_configured_origins(&adopted);
+            }
             changed.retain(|origin| !adopted.contains(origin));
             for origin in changed {
                 let connection = (self.credentials).connect(&origin, Role::Origin, Protocol::Http);

@@ -1,6 +1,6 @@
-//! Tells a new edge or DNS server which cluster is the site, so that it does not follow another that
-//! answers first. `bootstrap` records the cluster beside the administrator's certificate, and `enroll`,
-//! which needs no network, copies that record.
+//! Tells a new edge, DNS server or command which cluster is the site, so that it does not follow another that
+//! answers first. `bootstrap` records the cluster beside the administrator's certificate, and `enroll`
+//! copies that record.
 
 use std::path::Path;
 
@@ -12,9 +12,15 @@ use splitkey_link::{
         RecordPaths,
         messages::{ClusterQuery, PollCluster},
     },
+    rpc,
 };
 
-use crate::{admin::Admin, issuance::get_credential_files};
+use crate::{
+    admin::{Admin, AdminConfig},
+    issuance::get_credential_files,
+    renewal::load_credentials,
+    site_check::Survey,
+};
 
 pub fn record_site(credentials: &CredentialFiles, checkpoint: Checkpoint) -> anyhow::Result<()> {
     let paths = RecordPaths::beside_certificate(credentials);
@@ -43,13 +49,25 @@ pub async fn record_bootstrapped_site(
     (report.checkpoint).map_or(Ok(()), |checkpoint| record_site(credentials, checkpoint))
 }
 
-/// Does nothing before the site has been bootstrapped with `admin_credentials`.
-pub fn copy_site_record(
-    admin_credentials: &CredentialFiles,
+/// Asks the origins if the administrator has no record. Does nothing if they do not name the site either,
+/// as before its bootstrap.
+pub async fn copy_site_record(
+    config: &AdminConfig,
     node_directory: &Path,
     role: Role,
 ) -> anyhow::Result<()> {
-    let record = RecordPaths::beside_certificate(admin_credentials).read_record();
+    let mut record = RecordPaths::beside_certificate(&config.credentials).read_record();
+    // The administrator's credential may have expired, and `enroll` replaces it.
+    if record.checkpoint.is_none()
+        && let Ok(credentials) = load_credentials(&config.credentials)
+    {
+        let survey = Survey::start(
+            &config.credentials,
+            &config.origins,
+            &rpc::Client::new(credentials),
+        );
+        record = survey.wait_for_record().await?.unwrap_or_default();
+    }
     let mut credentials = get_credential_files(role);
     credentials.certificate = node_directory.join(credentials.certificate);
     (record.checkpoint).map_or(Ok(()), |checkpoint| record_site(&credentials, checkpoint))

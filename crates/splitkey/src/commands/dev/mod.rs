@@ -170,7 +170,7 @@ async fn start_cluster(
         None => site::write_sample_tree(state_directory)?,
     };
     let start = async {
-        let admin = Admin::load(&cluster.admin_config).await?;
+        let admin = Admin::load_for_any_cluster(&cluster.admin_config).await?;
         let marker = FirstBootstrapMarker::new(state_directory);
         tokio::select! {
             result = marker.bootstrap_cluster(&admin, marker.get_site_history(), START_TIMEOUT) => result?,

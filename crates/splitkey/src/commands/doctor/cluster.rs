@@ -3,9 +3,9 @@
 use futures::future::join_all;
 use splitkey_admin_api::{bucket::StorePhase, problems::ProblemKind, status::SiteStatus};
 use splitkey_link::{
-    Endpoint,
+    Checkpoint, Endpoint, Role,
     cluster_follower::{
-        RecordPaths,
+        RecordPaths, UNPROVEN_SITE_MESSAGE,
         messages::{ClusterQuery, PollCluster},
     },
     rpc,
@@ -17,7 +17,7 @@ use super::{
     findings::{Findings, Severity},
 };
 
-/// Compares the record of an edge or a DNS server with each of `origins` that has a quorum.
+/// Compares the record of an edge, a DNS server or a command with each of `origins` that has a quorum.
 pub async fn check_record(
     findings: &mut Findings,
     client: &rpc::Client,
@@ -25,14 +25,19 @@ pub async fn check_record(
     record_paths: &RecordPaths,
 ) {
     let record = record_paths.read_record();
-    let Some(followed) = record.checkpoint.map(|checkpoint| checkpoint.identity) else {
-        return;
-    };
-    findings.report(
-        Severity::Ok,
-        "identity",
-        format!("this node follows {followed}"),
+    let is_command = matches!(
+        client.credentials().identity().role,
+        Role::Admin | Role::Publisher
     );
+    match record.checkpoint {
+        Some(Checkpoint { identity, .. }) => findings.report(
+            Severity::Ok,
+            "identity",
+            format!("this node follows {identity}"),
+        ),
+        None if is_command => return,
+        None => {}
+    }
     let query = ClusterQuery {
         expected: record.get_expected_cluster(),
         known_version: None,
@@ -40,9 +45,10 @@ pub async fn check_record(
     let polls = (origins.iter())
         .map(|origin| timeout(NETWORK_TIMEOUT, client.invoke(PollCluster, origin, &query)));
     for (origin, result) in origins.iter().zip(join_all(polls).await) {
-        if let Ok(Ok(report)) = result
-            && let Some(mismatch) = report.mismatch
-        {
+        let (Ok(Ok(report)), subject) = (result, format!("identity of {}", origin.name)) else {
+            continue;
+        };
+        if let Some(mismatch) = report.mismatch {
             let actual = (report.checkpoint)
                 .map_or("a cluster without an identity".into(), |actual| {
                     actual.identity.to_string()
@@ -51,11 +57,9 @@ pub async fn check_record(
                 "refusing {actual}: {mismatch}. If that is meant to be the site, run `splitkey recover \
                  --accept-data-loss --replace-site` on it; to move only this node, stop it and delete {record_paths}"
             );
-            findings.report(
-                Severity::Failure,
-                &format!("identity of {}", origin.name),
-                message,
-            );
+            findings.report(Severity::Failure, &subject, message);
+        } else if !record.accepts_cluster(&origin.name, &report, origins) {
+            findings.report(Severity::Failure, &subject, UNPROVEN_SITE_MESSAGE);
         }
     }
 }

@@ -127,7 +127,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             check_start::<EdgeNode>(file, &credentials).await
         }
         Role::Admin | Role::Publisher => {
-            load_config::<AdminConfig>(file).map(|config| config.require_cluster(&credentials))
+            let admin_config = load_config::<AdminConfig>(file);
+            if admin_config.as_ref().is_ok_and(|config| !config.rehearsal) {
+                let record_paths = splitkey_link::cluster_follower::RecordPaths::beside_certificate(
+                    &config.credentials,
+                );
+                cluster::check_record(&mut findings, &client, &config.origins, &record_paths).await;
+            }
+            admin_config.map(|config| config.require_cluster(&credentials))
         }
         Role::Steering => {
             let dns_config: splitkey_dns::DnsConfig = load_config(file)?;
