@@ -68,6 +68,38 @@ On real processes, a revoked origin could replace the site ([X90](bugs/x90-revok
 Two suspicions were wrong. A test cluster at a voter's address counts as no copy, because it fetches blobs only from its own members. A new epoch cuts no
 download and prevents no move: the cuts in a first attempt were of a file below `tagging.min_takeover_size`.
 
+## Leaving a replaced cluster
+
+Only the replacement's own origins could tell a node that the site had moved, and commands were never told ([L613](bugs/l613-command-confirms-at-other-cluster.md),
+[W607](bugs/w607-edge-stays-with-replaced-cluster.md), [W612](bugs/w612-large-fleet-serves-replaced-cluster.md)). The knowledge now goes to the replaced cluster, which refuses everyone.
+That one refusal covers edges, DNS servers and commands, also those of release 0.5.0, and needs no further polling.
+
+| Question | Rejected | Why |
+|---|---|---|
+| Who spreads the news | Edges tell each other | Edges of the two clusters leave each other's membership within seconds, and commands would gain nothing |
+| | The former cluster believes an edge | One edge could stop the site. So the edge only carries an origin's signature |
+| | `restore` refuses while a former voter has a quorum | It cannot reach them in the cases that matter |
+| Where the refusal is kept | In the catalog | It needs a new format, and a quorum that the former cluster may regain only later |
+| How long a sighting at a member's address counts | For good | A restore that nobody followed could not be abandoned (H95) |
+| When a command surveys the origins | Before its first request | Every command would wait three round trips to the farthest origin, and then start |
+| | Only until the first answer | A short publish at a near former majority ends before a distant replacement answers |
+| A command's log position | Checked, as for edges | A publish on rolled-back disks is served once the loss is accepted, so it is not lost |
+
+A model that did not write the design attacked it on paper.
+
+| Finding | Outcome |
+|---|---|
+| An edge could keep the notice of an abandoned restore, and stop the site months later | The notice answers a challenge of the recipient |
+| A restart of the former origins forgot the notice | They store it |
+| Members that an edge had only discovered got no notice | It tries each of them 20 times |
+| Exit code 1 promises that nothing has changed | A doubtful command exits with 4 |
+| Skipping the survey after any timeout would skip it after nearly every restore | Only the silent origins are not awaited |
+| A revoked origin could capture a command's record | The record has the revoked origins, as an edge's does |
+| The refusal hides the only copy of what the backup lacks | An origin's credential still reads it. Open reads would let an unchanged publish, or a backup, succeed there |
+| A stolen origin credential can sign a notice that no later epoch exceeds | Not changed: until it is revoked, it can call `replace-site` on the site itself. A revoked signer's notice counts for nothing |
+
+A wrong guess: refusing request IDs at a replaced cluster also stopped `recover`, the only way back to it.
+
 ## What stays
 
 - `backup` still proves descent from the catalog's lineage. That answers another question, whether a generation is in the site's history, and
@@ -76,7 +108,5 @@ download and prevents no move: the cuts in a first attempt were of a file below 
 
 ## Limits
 
-- A node without a record follows the first cluster that answers, unless that is a rehearsal. A new edge that reaches only L9's lone origin
-  gets the messages of a site of one origin, so no rule can refuse it.
-- An edge that has never reached the replacement goes on following the replaced cluster, if that still runs.
-- Commands store no identity. They refuse a rehearsal, but can publish to any other cluster that their `admin.toml` lists.
+- A new edge that lists only L9's lone origin gets the messages of a site of one origin, so no rule can refuse it. [W791](bugs/w791-test-cluster-has-most-listed-origins.md) is the general case.
+- Nothing helps a node that reaches no one who knows of the replacement ([W790](bugs/w790-edge-reaches-no-informed-node.md)).

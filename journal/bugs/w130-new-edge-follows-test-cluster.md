@@ -7,5 +7,5 @@
 - **Rejected:** a key in `edge.toml`. Release 0.4.0 refuses unknown keys, existing edges would never get it, and `enroll` works without a network.
 - **Fix:** a record beside the certificate stands in for a missing one. `bootstrap` writes the administrator's and `enroll` copies it, `edge join` gets it from the
   cluster that knew the token, and an edge writes its own once it follows a cluster.
-- **What remains:** the first start of an edge that was enrolled before `bootstrap`, or from another directory. Nothing on it can name the site.
+- **What remained:** the first start of an edge that was enrolled before `bootstrap`, or from another directory; see [W606](w606-edge-without-record.md).
 - **Test:** `W130`, for a lost disk and for a new edge.

@@ -16,7 +16,9 @@ from regressions.support.consensus import ConsensusCluster
 from regressions.support.identity import (
     TIMEOUT,
     count_responses,
+    isolate_origins,
     publish_package,
+    restart_edge,
     use_separate_credential,
     wait_for_content,
     wait_for_log,
@@ -132,3 +134,35 @@ def test_silent_origin_fails_no_command_and_is_remembered():
         assert (
             cluster.origins[2]["name"] in Path(cluster.admin_config).with_name("publisher.silent-origins").read_text()
         )
+
+
+@pytest.mark.bug("W790", xfail=True)
+def test_edge_that_reaches_no_informed_node_serves_no_replaced_file():
+    with ConsensusCluster(3) as cluster:
+        (*former_origins, origin), (edge,) = cluster.origins, cluster.edges
+        publish_package(cluster, b"old")
+        cluster.attach_edge(edge, former_origins)
+        replace_site(cluster)
+        publish_package(cluster, b"new", cluster.create_admin_config([origin]))
+        assert wait_until(lambda: b"lost" not in count_responses(cluster), 10), "the edge serves the replaced file"
+
+
+@pytest.mark.bug("W791", xfail=True)
+def test_edge_without_record_refuses_a_test_cluster_on_most_listed_origins():
+    with ConsensusCluster(3) as cluster:
+        (_, *spares), (edge,) = cluster.origins, cluster.edges
+        publish_package(cluster, b"site")
+        for spare in spares:
+            run_checked(cluster, "origins remove", spare["name"])
+        config = use_separate_credential(isolate_origins(cluster, spares))
+        for spare in spares:
+            cluster.start_node(spare)
+        run_checked(cluster, "bootstrap", "--first", config=config)
+        publish_package(cluster, b"test", config)
+        cluster.kill_node(edge)
+        Path(edge["config"]).with_name("edge.cluster-1").unlink()
+        restart_edge(cluster, edge, erases_disk=True)
+        require_condition(
+            wait_until(lambda: set(count_responses(cluster)) != {None}, TIMEOUT), "the edge serves nothing"
+        )
+        assert b"test" not in count_responses(cluster)
