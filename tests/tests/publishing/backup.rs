@@ -195,8 +195,9 @@ fn damage_is_found_named_and_repaired() -> Result<()> {
         "/three is on no origin",
     );
 
-    // A site that was created anew does not replace the backup.
+    // A site that was created anew does not replace the backup, even for a credential that accepts it.
     destroy_origins(&cluster)?;
+    std::fs::remove_file(cluster.admin_config.with_file_name("publisher.cluster-1"))?;
     cluster.origins[0].start()?;
     run_admin(&cluster, "bootstrap")?;
     assert_error(run_backup(&cluster, &directory, ""), "holds generation");
