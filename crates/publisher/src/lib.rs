@@ -31,6 +31,7 @@ mod itemized_list;
 mod listed_paths;
 mod local_paths;
 mod mount_points;
+mod omitted_paths;
 mod plan;
 mod planner;
 mod publication;
