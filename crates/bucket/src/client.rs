@@ -41,6 +41,7 @@ const READ_TIMEOUT: Duration = Duration::from_mins(30);
 /// Less than the time after which a bucket counts as failing, so that a slow one stays so.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(50);
+const MAX_WRITE_ATTEMPT_COUNT: usize = 3;
 
 /// TLS, signatures and verification take whole cores, which the control threads must not wait for.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -275,9 +276,9 @@ impl Bucket {
 
     async fn enter_write_window(&self, size: u64) -> Result<()> {
         let mut updates = self.0.write_window.subscribe();
-        let timeout_count = updates.borrow().timeout_count;
+        let outage_count = updates.borrow().outage_count;
         let _first_in_queue = self.0.write_queue.lock().await;
-        let has_timed_out = |window: &WriteWindow| window.timeout_count != timeout_count;
+        let has_timed_out = |window: &WriteWindow| window.outage_count != outage_count;
         let wait = updates.wait_for(|window| window.has_room(size) || has_timed_out(window));
         if wait.await.is_ok_and(|window| has_timed_out(&window)) {
             return Err(BucketError::Unavailable(format!(
@@ -298,31 +299,41 @@ impl Bucket {
     ) -> Result<()> {
         let (size, window) = (part.get_size(), &self.0.write_window);
         if size < MIN_LIMITED_SIZE {
-            return self.put_part(object, part_index, part).await;
+            return self.put_part(object, part_index, &part).await;
         }
         self.enter_write_window(size).await?;
         scopeguard::defer! { window.send_modify(|window| window.end_request(size)); }
-        let started_at = Instant::now();
-        let result = self.put_part(object, part_index, part).await;
-        window.send_modify(|window| match (&result, started_at.elapsed()) {
-            (Ok(()), duration) => window.record_success(size, duration, Instant::now()),
-            (Err(_), duration) if duration >= WRITE_TIMEOUT => window.record_timeout(),
-            (Err(_), _) => {}
-        });
-        result
+        let mut attempt_count = 0;
+        loop {
+            let (started_at, mut may_repeat) = (Instant::now(), false);
+            let result = self.put_part(object, part_index, &part).await;
+            window.send_modify(|window| match (&result, started_at.elapsed()) {
+                (Ok(()), duration) => window.record_success(size, duration, Instant::now()),
+                (Err(_), duration) if duration >= WRITE_TIMEOUT => {
+                    may_repeat = window.record_timeout(started_at)
+                }
+                (Err(_), _) => {}
+            });
+            attempt_count += 1;
+            if !may_repeat || attempt_count == MAX_WRITE_ATTEMPT_COUNT {
+                return result;
+            }
+        }
     }
 
-    async fn put_part(&self, object: ObjectName, part_index: u64, part: PartBuilder) -> Result<()> {
+    async fn put_part(
+        &self,
+        object: ObjectName,
+        part_index: u64,
+        part: &PartBuilder,
+    ) -> Result<()> {
+        let payload = PutPayload::from_iter(part.chunks.iter().cloned());
         let (path, size) = (
             self.0.url.format_part_key(object, part_index),
             part.get_size(),
         );
         self.run_operation("put", WRITE_TIMEOUT, async move |bucket| {
-            (bucket
-                .0
-                .client
-                .put(&path, PutPayload::from_iter(part.chunks)))
-            .await?;
+            (bucket.0.client.put(&path, payload)).await?;
             BYTES.with_label_values(&["put"]).inc_by(size);
             Ok(())
         })

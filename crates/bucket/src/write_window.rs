@@ -23,7 +23,8 @@ pub(crate) struct WriteWindow {
     /// From a timeout until a prompt request, the window lacks [`BASE_SIZE`].
     is_reduced: bool,
     /// Requests that wait fail when this changes, or an outage would cost each of them a timeout in turn.
-    pub timeout_count: u64,
+    pub outage_count: u64,
+    last_success_at: Option<Instant>,
 }
 
 impl WriteWindow {
@@ -47,13 +48,18 @@ impl WriteWindow {
         let size = (size as f64 * fraction) as u64;
         self.completions.push_back((now, size));
         self.completed_size += size;
+        self.last_success_at = Some(now);
         self.is_reduced &= duration > RATE_INTERVAL;
         self.expire_completions(now);
     }
 
-    pub fn record_timeout(&mut self) {
+    /// Returns whether another request has succeeded since `started_at`. The link then works, and has only
+    /// starved or lost this one.
+    pub fn record_timeout(&mut self, started_at: Instant) -> bool {
+        let has_progress = self.last_success_at > Some(started_at);
         self.is_reduced = true;
-        self.timeout_count += 1;
+        self.outage_count += u64::from(!has_progress);
+        has_progress
     }
 
     fn expire_completions(&mut self, now: Instant) {
@@ -103,7 +109,7 @@ mod tests {
     #[test]
     fn timeout_leaves_one_request_on_a_slow_link() {
         let (mut window, mut now) = (WriteWindow::default(), Instant::now());
-        window.record_timeout();
+        assert!(!window.record_timeout(now));
         assert_eq!(
             [(); 3].map(|()| run_round(&mut window, &mut now, 3e5).0),
             [1; 3]

@@ -39,8 +39,13 @@ def test_publish_refills_an_emptied_bucket(tmp_path):
     with S3Server() as server, BucketCluster(server) as cluster:
         run_checked(cluster, "publish", tmp_path)
         if not IS_CONTROL:
-            for key in list_all_keys(server):
-                server.delete_object(key)
+            # A running origin would restore the marker as long as another key remains.
+            for origin in cluster.origins:
+                cluster.kill_node(origin)
+            while keys := list_all_keys(server):
+                for key in keys:
+                    server.delete_object(key)
+            cluster.restart_origins()
             is_noticed = wait_until(
                 lambda: all(cluster.sum_metrics(origin, "origin_bucket_failing") for origin in cluster.origins), 60
             )
