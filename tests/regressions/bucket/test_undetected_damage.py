@@ -1,6 +1,7 @@
 """BKT-4, PUB-1, PUB-20: what the bucket loses or corrupts is found, and what it still has is not reported."""
 
 import re
+import threading
 
 import pytest
 
@@ -14,6 +15,14 @@ from regressions.support.waiting import wait_until
 
 def list_all_keys(server):
     return re.findall(r"<Key>(site/[^<]*)</Key>", server.send_request("GET", "?list-type=2")[1].decode())
+
+
+def stop_bucket_requests(cluster):
+    """A running origin restores the marker, and SeaweedFS completes the writes of its first 15 s late."""
+    for origin in cluster.origins:
+        cluster.kill_node(origin)
+    is_idle = wait_until(lambda: all("process_request" not in thread.name for thread in threading.enumerate()), 60)
+    require_condition(is_idle, "the proxy still forwards a request")
 
 
 @pytest.mark.bug("L730")
@@ -39,9 +48,7 @@ def test_publish_refills_an_emptied_bucket(tmp_path):
     with S3Server() as server, BucketCluster(server) as cluster:
         run_checked(cluster, "publish", tmp_path)
         if not IS_CONTROL:
-            # A running origin would restore the marker as long as another key remains.
-            for origin in cluster.origins:
-                cluster.kill_node(origin)
+            stop_bucket_requests(cluster)
             while keys := list_all_keys(server):
                 for key in keys:
                     server.delete_object(key)
@@ -112,7 +119,7 @@ def test_restore_needs_no_marker(tmp_path):
     with S3Server() as server, BucketCluster(server, 1) as cluster:
         cluster.publish_files(files)
         run_checked(cluster, "backup", "--catalog-only", tmp_path / "backup")
-        cluster.kill_node(cluster.origins[0])
+        stop_bucket_requests(cluster)
         for key in [] if IS_CONTROL else set(list_all_keys(server)) - set(server.list_objects()):
             server.delete_object(key)
         restore_site(cluster, tmp_path / "backup")
