@@ -10,6 +10,7 @@ import contextlib
 import dataclasses
 import os
 import random
+import re
 import shutil
 import subprocess
 import tempfile
@@ -61,7 +62,9 @@ class Scenario:
         self.cluster, self.random = cluster, random.Random(seed)
         *self.members, self.spare = cluster.origins
         self.state, self.step, self.counts = SiteState(), 0, collections.Counter()
-        self.taken_down_contents, self.backups, self.unchecked_backups = [], [], []
+        self.backups, self.unchecked_backups = [], []
+        # In order, the content of each "HASH SIZE" that has been taken down.
+        self.takedowns = {}
         # By scheduled directory, the backup of its last run.
         self.latest_backups = {}
         self.scheduled_directories = [self.create_directory() for _ in range(2)]
@@ -116,9 +119,12 @@ class Scenario:
         """The manual asks for a backup after a takedown."""
         files = dict(self.state.files)
         name = self.random.choice(sorted(files))
-        self.taken_down_contents.append(files.pop(name))
         with self.inject_fault():
             run_checked(self.cluster, "takedown", f"/{name}")
+            [blob] = set(re.findall(r"\w{64} \d+", run_checked(self.cluster, "takedown --list").stdout)) - set(
+                self.takedowns
+            )
+            self.takedowns[blob] = files.pop(name)
             self.change_state(files=files)
             self.run_backup(1, ["--catalog-only"])
 
@@ -157,7 +163,7 @@ class Scenario:
         log_line(f"backup {index} {arguments} -> exit {process.returncode}: {output.strip()}")
         is_catalog_only = "--catalog-only" in arguments
         if process.returncode == 0:
-            backup = Backup(directory, (self.state,), is_catalog_only, start_time, len(self.taken_down_contents))
+            backup = Backup(directory, (self.state,), is_catalog_only, start_time, len(self.takedowns))
             self.latest_backups[directory] = backup
             self.backups.append(self.copy_backup(backup))
             if previous and not any(self.is_ancestor(state) for state in previous.states):
@@ -190,15 +196,9 @@ class Scenario:
         assert paths, "the run has erased a lost history"
         copy = self.copy_backup(previous)
         (copy.directory / max(paths, key=lambda path: path.stat().st_mtime).name).replace(copy.directory / "catalog")
-        # The directory no longer has what was taken down since.
-        if previous.takedown_count < len(self.taken_down_contents):
-            self.unchecked_backups.pop()
 
     def is_valid(self, backup):
-        return not backup.is_catalog_only or (
-            time.monotonic() < backup.start_time + DELETION_DELAY
-            and backup.takedown_count == len(self.taken_down_contents)
-        )
+        return not backup.is_catalog_only or time.monotonic() < backup.start_time + DELETION_DELAY
 
     def restore_backup(self, backup, origins, purpose, config):
         """Returns the restored state, or None if the backup's life has ended before that was read."""
@@ -206,7 +206,9 @@ class Scenario:
             self.cluster.kill_node(origin)
         for origin in origins:
             shutil.rmtree(origin["data_directory"], ignore_errors=True)
-        result = run_logged(self.cluster, "restore", purpose, backup.directory, config=origins[0]["config"])
+        takedowns = dict(list(self.takedowns.items())[backup.takedown_count :])
+        arguments = [f"--takedown-content={blob}" for blob in takedowns]
+        result = run_logged(self.cluster, "restore", purpose, backup.directory, *arguments, config=origins[0]["config"])
         if result.returncode == 0:
             start_nodes(self.cluster, origins)
             output_directory = self.create_directory()
@@ -218,10 +220,11 @@ class Scenario:
         files = {str(path.relative_to(output_directory)): path.read_bytes() for path in paths}
         blocks = {word for word in run_checked(self.cluster, "blocks", config=config).stdout.split() if "/24" in word}
         shutil.rmtree(output_directory)
-        states = [state for state in backup.states if (state.files, state.blocks) == (files, blocks)]
+        select_files = lambda state: {name: own for name, own in state.files.items() if own not in takedowns.values()}
+        states = [state for state in backup.states if (select_files(state), state.blocks) == (files, blocks)]
         assert states, f"{backup.directory} restores to {sorted(files)} and {blocks}"
         self.counts[purpose, "catalog-only" if backup.is_catalog_only else "full"] += 1
-        return states[-1]
+        return dataclasses.replace(states[-1], files=files)
 
     def rehearse_backups(self, predicate):
         for backup in [backup for backup in self.unchecked_backups if predicate(backup)]:
@@ -254,9 +257,8 @@ class Scenario:
             [action] = self.random.choices(list(weights), list(weights.values()))
             log_line(f"step {self.step}: {action.__name__}")
             # A catalog-only backup is checked late in its life, and a full one at the end.
-            max_age = 0 if action == self.take_down_file else 0.6 * DELETION_DELAY
             self.rehearse_backups(
-                lambda backup, age=max_age: backup.is_catalog_only and time.monotonic() - backup.start_time > age
+                lambda backup: backup.is_catalog_only and time.monotonic() - backup.start_time > DELETION_DELAY / 2
             )
             action()
         self.rehearse_backups(lambda backup: backup.is_catalog_only)
