@@ -53,7 +53,8 @@ def test_full_backup_without_content_is_not_taken_for_catalog_only(tmp_path):
         shutil.rmtree(backup / "blobs")
         erase_origins(cluster)
         result = run_logged(cluster, "restore", "--replace-site", backup, config=cluster.origins[0]["config"])
-        assert result.returncode == 1 and "--use-bucket" in result.stderr and "empty the prefix" not in result.stderr
+        assert result.returncode == 1 and "--use-bucket" in result.stderr and "resume-collection" not in result.stderr
+        assert "only copies" in restore_site(cluster, backup, "--accept-data-loss").stderr
         restore_site(cluster, backup, "--use-bucket")
         cluster.check_files({"small": FILES["small"]})
 

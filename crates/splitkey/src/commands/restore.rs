@@ -170,12 +170,6 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
             true => state.forget_bucket(),
             false => state.leave_bucket(),
         }
-        if state.is_collection_suspended() {
-            splitkey_publisher::print_diagnostic!(
-                "The content is restored to the origins' disks. Takedowns still reach the site's objects in the \
-                 bucket; `splitkey store resume-collection` has the origins delete the rest."
-            );
-        }
         blobs.extend(list_retained_blobs(&state));
     }
     let lifted = state.list_lifted_blobs();
@@ -188,6 +182,19 @@ async fn restore_backup(arguments: Arguments) -> Result<()> {
          backup, or pass --accept-data-loss",
         damaged.len()
     );
+    if state.get_store_phase() == StorePhase::Local && state.is_collection_suspended() {
+        let advice = match damaged.is_empty() {
+            true => "`splitkey store resume-collection` has the origins delete the rest",
+            false => {
+                "it may have the only copies of the damaged files, so publish those again before \
+                 `splitkey store resume-collection`"
+            }
+        };
+        splitkey_publisher::print_diagnostic!(
+            "The content is restored to the origins' disks. Takedowns still reach the site's objects in the \
+             bucket; {advice}."
+        );
+    }
     state.clear_request_order();
     let (purpose, consequence) = match arguments.rehearsal {
         true => (
