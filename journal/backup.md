@@ -70,3 +70,9 @@ The comparison of commits, settings and revocations stays, but only to refuse a 
 | One kind for a directory's life | Refuses a change to full backups that release 0.5.0 allowed |
 | A byte after the log history | The first plan, on the wrong guess that 0.5.0 ignores trailing bytes |
 | **A tag in the catalog file, omitted before format 8 where the inference is right** | Chosen. Release 0.5.0 still restores a backup from the middle of an upgrade |
+
+## Random histories
+
+`tests/regressions/backup/test_random_backups.py` mixes both kinds of backup with takedowns, moves, restores and faults of the bucket, and restores each backup on a spare origin.
+Seed 1 fails with release 0.5.0, which erases a lost history. Eleven seeds of 70 or 100 steps, with one or three origins, restored about 450 backups without a failure.
+The first version rarely returned to the bucket after restoring a full backup, so that one seed had no catalog-only backup at all.

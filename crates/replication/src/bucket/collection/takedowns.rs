@@ -224,8 +224,12 @@ impl Purger<'_> {
         collection.set_error(Task::Takedowns, self.pending.get_error());
     }
 
+    /// For attempts that could not begin, as in an outage. That time does not count toward [`REDACTION_TIMEOUT`].
     fn end_attempts(&self, ids: &[ObjectId], outcome: Outcome) {
         for id in ids {
+            if let Some(object) = self.pending.objects.lock().get_mut(id) {
+                object.redaction_failed_at = None;
+            }
             self.pending.end_attempt(*id, outcome.clone());
         }
     }
