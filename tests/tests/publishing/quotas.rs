@@ -47,10 +47,14 @@ fn unchanged_publishes_make_no_generation_and_use_no_quota() -> Result<()> {
         );
     }
     run_publisher("rollback 1 --prefix debian --replace-immutable debian/pool")?;
-    // The only row has its newest number.
+    // There is only one generation, and then its newest number.
     assert_eq!(
         run_admin(&cluster, "history")?,
-        history.replace("\n         1  ", "\n        14  ")
+        history.replacen(
+            "\n\n",
+            "\n        14  (no change since generation 1)\n\n",
+            1
+        )
     );
     assert!(run_publisher("remove debian/index")?.starts_with("generation 15 confirmed"));
     // The number of a publish without changes names the generation that it has confirmed.
