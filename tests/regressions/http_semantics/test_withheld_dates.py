@@ -45,7 +45,7 @@ def get_index_date(cluster):
     return date and email.utils.parsedate_to_datetime(date).timestamp()
 
 
-@pytest.mark.bug("W800", xfail=True)
+@pytest.mark.bug("W800")
 def test_rsync_copies_each_exported_version(deployed_cluster):
     """Trigger: rsync copies the exports of successive generations. Got: it skips a version of equal size and time.
 

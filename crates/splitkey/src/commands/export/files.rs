@@ -13,9 +13,9 @@ use std::{
 use anyhow::Result;
 use splitkey_admin_api::{
     pack,
-    publishing::{GetAttributes, GetLostBlobs},
+    publishing::{GetAttributes, GetHistory, GetLostBlobs},
 };
-use splitkey_catalog::state::CatalogPath;
+use splitkey_catalog::state::{CatalogPath, MAX_DATE_LEAD};
 use splitkey_client::pending_file::{PendingFile, close_file};
 use splitkey_publisher::{PublishError, Session, print_diagnostic};
 use splitkey_store::BlobRef;
@@ -27,6 +27,17 @@ pub struct FileDownload {
     pub path: PathBuf,
 }
 
+/// Returns `date`, unless that was so far ahead at the Unix time `published_at` that it was withheld. Other
+/// versions can then share it, so the content selects a time before 2004 instead.
+fn choose_file_time(blob: BlobRef, date: u64, published_at: u64) -> SystemTime {
+    let [a, b, c, d, ..] = blob.hash.0;
+    let seconds = match date.saturating_sub(published_at) >= MAX_DATE_LEAD {
+        true => u64::from(u32::from_le_bytes([a, b, c, d]) >> 2),
+        false => date,
+    };
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+}
+
 /// Syncs the files, but not their directories. It writes all that it can before it fails for lost content.
 pub async fn download_files(
     session: &Session,
@@ -36,10 +47,13 @@ pub async fn download_files(
     let site_paths = Vec::from_iter(files.iter().map(|file| file.site_path.clone()));
     let request = |paths| GetAttributes { generation, paths };
     let attributes = session.call_in_batches(&site_paths, request).await?;
+    let (summaries, _) = session.call(GetHistory {}).await?;
+    let published_at = (summaries.iter().rfind(|own| own.generation <= generation))
+        .map_or(u64::MAX, |own| own.published_at);
     let mut files_by_blob: BTreeMap<BlobRef, Vec<ExportedFile>> = BTreeMap::new();
     for (file, attributes) in files.iter().zip(attributes) {
-        let modified =
-            SystemTime::UNIX_EPOCH + Duration::from_secs(attributes.modified.unwrap_or_default());
+        let date = attributes.modified.unwrap_or_default();
+        let modified = choose_file_time(file.blob, date, published_at);
         (files_by_blob.entry(file.blob).or_default()).push(ExportedFile {
             path: file.path.clone(),
             modified,
