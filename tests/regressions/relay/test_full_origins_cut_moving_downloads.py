@@ -37,7 +37,7 @@ async def open_idle_connections(cluster, count):
 
 async def run_scenario(cluster, content):
     # These keep room for the downloads, which start last so that their age is known.
-    placeholders = await open_idle_connections(cluster, DOWNLOAD_COUNT + 5)
+    placeholders = await open_idle_connections(cluster, DOWNLOAD_COUNT + 15)
     home = find_serving_origin(cluster)
     idle_connections = await open_idle_connections(cluster, 2 * MAX_CONNECTIONS if IS_CONTROL else 4 * MAX_CONNECTIONS)
     for connection in placeholders:
