@@ -27,7 +27,7 @@ What writing the cases showed:
 | L251: a move deleted local copies after checking only sizes; a kept copy was never uploaded | L610, H615 |
 | A corrupt object went unnoticed by default | L601, L730 |
 | L80, H90: a silent voter counted as a copy | L614 |
-| L100: commands confirmed at another cluster | L613 |
+| L100: commands confirmed at another cluster | L613; W790 and W791 remain |
 | L373: one lost page stopped a site | L611, L612, H614; L770 and H772 remain |
 | Change lists passed the deletion guard | L609 |
 | L545: a listing with short pages ended early | L617 |
@@ -36,7 +36,7 @@ What writing the cases showed:
 | L5: a vanished file was noticed after 13 hours | L731; L734 remains for flipped bits |
 | L41: new settings made `backup` erase the lost ones | L615 |
 | W102: reads of a file's ends passed the resume guard | W102 |
-| W130, L9: nodes without a record followed any cluster, or kept a replaced one | W606, W607 |
+| W130, L9: nodes without a record followed any cluster, or kept a replaced one | W606, W607; W790 and W791 remain |
 | W16: the proxy chose a pipelined response's version early | W608 |
 | W251: `--files-from` missed hard links | W604 |
 | W101: requests with `gzip, deflate, zstd` accepted a cut | W611 |
