@@ -6,6 +6,6 @@
 - **Fix:** the rules are also evaluated for each symlink that the request follows, and for its target. A stricter result with `paths` applies.
 - **Rejected:** letting a rule match if any of those paths does. An early `allow` or `limit` of the target would then override a `deny` of the request's path.
   Matching only the final target misses a denied directory of symlinks.
-- **Limit:** a rule names paths without symlinks, or the request's own. A copy of the content at another path is another file.
+- **Limit:** a rule for a path below a symlink does not cover the target's own path. A copy of the content at another path is another file.
 - **Cost:** a site with rules resolves each path twice.
 - **Tests:** `X611`, and `symlink_takes_the_strictest_rule_of_its_steps_and_no_exemption`.

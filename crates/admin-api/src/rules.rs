@@ -47,8 +47,8 @@ enum ActionName {
     Limit,
 }
 
-/// The clients that share one allowance.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+/// The clients that share one allowance, narrowest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Scope {
     /// An IPv4 address, or an IPv6 /64.
@@ -87,6 +87,24 @@ pub enum Action {
     Allow,
     Deny,
     Limit(Limit),
+}
+
+impl Action {
+    /// Two limits can each be stricter than the other in some respect.
+    fn is_stricter_than(self, other: Self) -> bool {
+        let is_lower = |own: Option<u64>, other: Option<u64>| {
+            own.unwrap_or(u64::MAX) < other.unwrap_or(u64::MAX)
+        };
+        match (self, other) {
+            (Self::Allow, _) | (_, Self::Deny) => false,
+            (Self::Deny, _) | (_, Self::Allow) => true,
+            (Self::Limit(own), Self::Limit(other)) => {
+                is_lower(own.bytes_per_second, other.bytes_per_second)
+                    || is_lower(own.bytes_per_day, other.bytes_per_day)
+                    || own.scope > other.scope
+            }
+        }
+    }
 }
 
 /// A condition of `None` holds for every request.
@@ -154,14 +172,13 @@ impl Rules {
         symlink_steps: &[Vec<u8>],
     ) -> Option<&Rule> {
         let own_rule = self.find_first_rule(client, user_agent, path);
-        let own_strictness = own_rule.map_or(0, Rule::get_strictness);
-        let is_stricter =
-            |rule: &&Rule| rule.paths.is_some() && rule.get_strictness() > own_strictness;
         (symlink_steps.iter())
             .filter_map(|step| self.find_first_rule(client, user_agent, step))
-            .filter(is_stricter)
-            .max_by_key(|rule| rule.get_strictness())
-            .or(own_rule)
+            .filter(|rule| rule.paths.is_some())
+            .fold(own_rule, |chosen, rule| {
+                let action = chosen.map_or(Action::Allow, |chosen| chosen.action);
+                (rule.action.is_stricter_than(action).then_some(rule)).or(chosen)
+            })
     }
 
     #[inline]
@@ -180,15 +197,6 @@ impl Rules {
 }
 
 impl Rule {
-    /// Of two limits, one with `paths` is the stricter.
-    fn get_strictness(&self) -> u8 {
-        match self.action {
-            Action::Allow => 0,
-            Action::Limit(_) => 1 + u8::from(self.paths.is_some()),
-            Action::Deny => 3,
-        }
-    }
-
     fn from_table(table: RuleTable) -> anyhow::Result<Self> {
         validate_name(&table.name)?;
         for (key, values) in [
@@ -359,6 +367,7 @@ mod tests {
             r#"rule = [
                 { name = "readme", action = "allow", paths = ["/secret/README"] },
                 { name = "images", action = "limit", bytes_per_second = "1MB", paths = ["/images"] },
+                { name = "wide", action = "limit", bytes_per_second = "9MB", paths = ["/wide"] },
                 { name = "secret", action = "deny", paths = ["/secret"] },
                 { name = "public", action = "allow", paths = ["/public"] },
                 { name = "rest", action = "deny" },
@@ -373,6 +382,8 @@ mod tests {
             ("/public/a", ["/public/a", "/pool/a"], "public"),
             ("/secret/a", ["/secret/a", "/images/a"], "secret"),
             ("/images/a", ["/images/a", "/secret/a"], "secret"),
+            ("/images/a", ["/images/a", "/wide/a"], "images"),
+            ("/wide/a", ["/wide/a", "/images/a"], "images"),
         ] {
             let steps = steps.map(Vec::from);
             let rule = rules.find_rule([127, 0, 0, 1].into(), b"", path.as_bytes(), &steps);

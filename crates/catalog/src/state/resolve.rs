@@ -134,6 +134,8 @@ pub(super) struct Walk<'a> {
     /// Components that the walk may still follow.
     remaining_step_count: usize,
     visit_dependency: Option<&'a dyn Fn(Dependency)>,
+    /// Collects the path of each symlink, with the components that have been followed after its target.
+    symlink_steps: Option<&'a RefCell<Vec<Vec<u8>>>>,
 }
 
 impl<'a> Walk<'a> {
@@ -147,6 +149,7 @@ impl<'a> Walk<'a> {
             detour: None,
             remaining_step_count: usize::MAX,
             visit_dependency: None,
+            symlink_steps: None,
         }
     }
 
@@ -179,10 +182,30 @@ impl<'a> Walk<'a> {
         result.map(|()| self)
     }
 
+    /// See [`Site::visit_dependencies`].
+    fn visit_dependencies(
+        mut self,
+        path: &[u8],
+        mut step_count: usize,
+        visit: &'a dyn Fn(Dependency),
+    ) -> Option<Arc<Directory>> {
+        self.visit_dependency = Some(visit);
+        let walk =
+            (self.follow_limited_path(path, &mut step_count)).filter(|walk| walk.file.is_none())?;
+        visit(Dependency::Subtree(&walk.join_directories(b"")));
+        Some(walk.get_directory().clone())
+    }
+
     /// `depth` counts the symlinks whose targets `path` is nested in.
     fn follow_components(&mut self, path: &[u8], depth: usize) -> Option<()> {
+        let first_step_index = self.symlink_steps.map_or(0, |steps| steps.borrow().len());
         for name in split_path(path) {
             self.remaining_step_count = self.remaining_step_count.checked_sub(1)?;
+            if let Some(steps) = self.symlink_steps {
+                for step in &mut steps.borrow_mut()[first_step_index..] {
+                    push_component(step, name);
+                }
+            }
             if self.file.is_some() {
                 return None;
             }
@@ -226,6 +249,10 @@ impl<'a> Walk<'a> {
                         None if node.is_transparent() => {}
                         None => self.begin_detour(name, &node, depth),
                     }
+                    if let Some(steps) = self.symlink_steps {
+                        (steps.borrow_mut())
+                            .push([b"/", &self.join_directories(name)[..]].concat());
+                    }
                     self.follow_components(target, depth + 1)?;
                 }
             }
@@ -268,19 +295,26 @@ impl<'a> Walk<'a> {
 }
 
 impl super::CatalogState {
-    /// Returns each symlink that the request path `path` follows and the path at which it ends, all without
-    /// symlinks and with a leading slash. Returns none if it follows no symlink.
+    /// Returns the forms that the request path `path` takes while it is resolved, with a leading slash: each
+    /// symlink's own path with the remaining components, and the path at which it ends. Returns none if it
+    /// follows no symlink.
     pub fn list_symlink_steps(&self, path: &[u8]) -> Vec<Vec<u8>> {
-        let steps = RefCell::new(Vec::new());
+        let (steps, end_path) = (RefCell::default(), Cell::default());
         let visit = |dependency: Dependency| {
-            if let Dependency::Subtree(step) = dependency {
-                steps.borrow_mut().push([b"/", step].concat());
+            if let Dependency::Subtree(subtree) = dependency {
+                end_path.set([b"/", subtree].concat());
             }
         };
-        (self.site).visit_dependencies(path, MAX_REQUEST_STEP_COUNT, &visit);
-        Some(steps.take())
-            .filter(|steps| steps.len() > 1)
-            .unwrap_or_default()
+        let start = Walk {
+            symlink_steps: Some(&steps),
+            ..Walk::start(&self.site)
+        };
+        start.visit_dependencies(path, MAX_REQUEST_STEP_COUNT, &visit);
+        let mut steps = steps.take();
+        if !steps.is_empty() {
+            steps.push(end_path.take());
+        }
+        steps
     }
 }
 
@@ -290,17 +324,10 @@ impl Site {
     pub fn visit_dependencies(
         &self,
         path: &[u8],
-        mut step_count: usize,
+        step_count: usize,
         visit: &dyn Fn(Dependency),
     ) -> Option<Arc<Directory>> {
-        let start = Walk {
-            visit_dependency: Some(visit),
-            ..Walk::start(self)
-        };
-        let walk = (start.follow_limited_path(path, &mut step_count))
-            .filter(|walk| walk.file.is_none())?;
-        visit(Dependency::Subtree(&walk.join_directories(b"")));
-        Some(walk.get_directory().clone())
+        Walk::start(self).visit_dependencies(path, step_count, visit)
     }
 
     /// Tells whether the response for the request path `path` has a dependency that satisfies `is_match`.
