@@ -90,23 +90,27 @@ pub struct GenerationStatus {
     pub description: String,
 }
 
+/// Returns the subcommand that has made a generation with `description`.
+pub(crate) fn get_command_kind(description: &str) -> &str {
+    match description.split(' ').next().unwrap_or_default() {
+        "take" | "lift" | "takedown" => "takedown",
+        "hold" | "release" => "hold",
+        verb @ ("remove" | "rollback" | "restore") => verb,
+        _ => "publish",
+    }
+}
+
 impl GenerationStatus {
     /// Returns `None` before the first publish.
     pub fn from_state(state: &CatalogState) -> Option<Self> {
         let summary = (state.iter_generations().last()).filter(|last| last.generation > 0)?;
         let description = sanitize_description(&summary.description);
-        let kind = match description.split(' ').next().unwrap_or_default() {
-            "take" | "lift" | "takedown" => "takedown",
-            "hold" | "release" => "hold",
-            verb @ ("remove" | "rollback" | "restore") => verb,
-            _ => "publish",
-        };
         let provenance = state.get_provenance(summary.generation);
         Some(Self {
             generation: summary.generation,
             published_at: SystemTime::UNIX_EPOCH + Duration::from_secs(summary.published_at),
             author: provenance.map(|provenance| provenance.author.clone()),
-            kind: kind.into(),
+            kind: get_command_kind(&description).into(),
             description,
         })
     }

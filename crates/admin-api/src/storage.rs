@@ -15,7 +15,7 @@ use splitkey_link::{
 
 use crate::{
     format::{ABSENT, format_relative_time},
-    health::GetHealth,
+    health::{GetHealth, get_command_kind},
     status::SiteStatus,
     view::{Cell, Row, create_cell, create_checked_cell},
 };
@@ -131,6 +131,8 @@ pub fn list_archive_ages(state: &CatalogState) -> Vec<ArchiveAge> {
         (state
             .iter_generations()
             .filter(|summary| summary.generation > 0))
+        // A version cannot be compared with a predecessor that has expired.
+        .filter(|summary| !matches!(get_command_kind(&summary.description), "hold" | "takedown"))
         .map(|summary| (summary.generation, summary.published_at)),
     );
     let change_times = BTreeMap::from_iter(state.iter_histories().filter_map(|(key, versions)| {
