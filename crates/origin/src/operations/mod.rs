@@ -60,12 +60,9 @@ pub(crate) async fn propose_in_order(
     let Err(rejection) = result.map_err(reject_as_unavailable)? else {
         return Ok(());
     };
-    match id.map(|id| {
-        catalog
-            .subscribe()
-            .borrow()
-            .check_request_order(id, subject)
-    }) {
+    // A follower may not have applied the request that has superseded this one.
+    let state = (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+    match id.map(|id| state.check_request_order(id, subject)) {
         Some(Err(conflict)) => Err((StatusCode::CONFLICT, conflict.to_string())),
         _ => Err(reject_as_unavailable(rejection)),
     }

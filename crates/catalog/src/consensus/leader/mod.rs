@@ -108,7 +108,8 @@ impl Node {
                 tokio::select! {
                     reply = self.send_to_leader(&leader, request.clone()) => {
                         if let LeaderReply::Finished(result) = reply {
-                            let has_effect = result.as_ref().is_ok_and(|outcome| outcome.is_some() || !is_proposal);
+                            // The rejection of a repetition says nothing about the first proposal.
+                            let has_effect = result.as_ref().is_ok_and(|outcome| outcome.as_ref().map_or(!is_proposal, Result::is_ok));
                             return unknown_outcome.filter(|_| !has_effect).map_or(result, Err);
                         }
                     }
