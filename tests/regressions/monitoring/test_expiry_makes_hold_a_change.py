@@ -9,7 +9,7 @@ import time
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import Cluster
+from regressions.support.cluster import DeployedCluster
 from regressions.support.commands import get_cluster_status, get_history, run_checked
 from regressions.support.waiting import wait_until
 
@@ -17,7 +17,7 @@ from regressions.support.waiting import wait_until
 @pytest.mark.bug("W883")
 def test_expiry_makes_hold_a_change():
     settings = [f"publishing.retained_generations={16 if IS_CONTROL else 2}", "publishing.minimum_retention=1s"]
-    with Cluster(origin_settings=settings) as cluster:
+    with DeployedCluster(origin_settings=settings) as cluster:
 
         def get_change_time():
             archives = get_cluster_status(cluster)["archives"]

@@ -26,7 +26,8 @@ def publish_site(cluster, files, symlinks, rules):
 
 
 @pytest.mark.bug("B880")
-def test_symlink_overrides_exception(cluster):
+def test_symlink_overrides_exception(deployed_cluster):
+    cluster = deployed_cluster
     directory = "stable" if IS_CONTROL else "releases/12"
     publish_site(
         cluster,
@@ -42,7 +43,8 @@ def test_symlink_overrides_exception(cluster):
 
 
 @pytest.mark.bug("X881")
-def test_second_symlink_evades_rule(cluster):
+def test_second_symlink_evades_rule(deployed_cluster):
+    cluster = deployed_cluster
     publish_site(
         cluster,
         {"releases/12/non-free/a.iso": b"restricted", "releases/12/main/b.iso": b"public"},
@@ -55,7 +57,8 @@ def test_second_symlink_evades_rule(cluster):
 
 
 @pytest.mark.bug("X882")
-def test_symlink_evades_earlier_limit(cluster):
+def test_symlink_evades_earlier_limit(deployed_cluster):
+    cluster = deployed_cluster
     publish_site(
         cluster,
         {"debian/iso/a.iso": create_content(1, 2 * MIB)},
