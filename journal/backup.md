@@ -74,5 +74,6 @@ The comparison of commits, settings and revocations stays, but only to refuse a 
 ## Random histories
 
 `tests/regressions/backup/test_random_backups.py` mixes both kinds of backup with takedowns, moves, restores and faults of the bucket, and restores each backup on a spare origin.
-Seed 1 fails with release 0.5.0, which erases a lost history. Eleven seeds of 70 or 100 steps, with one or three origins, restored about 450 backups without a failure.
+Eleven seeds of 70 or 100 steps, with one or three origins, restored about 450 backups without a failure. It is a search, and no case of a bug: an earlier version caught release 0.5.0
+erasing a lost history in one of three seeds, but that release passed the one run of the present default sequence. The sequence also depends on timing, such as whether a move has ended.
 The first version rarely returned to the bucket after restoring a full backup, so that one seed had no catalog-only backup at all.
