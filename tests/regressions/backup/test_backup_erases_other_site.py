@@ -22,7 +22,7 @@ def test_backup_erases_other_site():
         run_checked(cluster, "backup", directory)
         erase_origins(cluster)
         cluster.start_node(cluster.origins[0])
-        run_checked(cluster, "bootstrap")
+        run_checked(cluster, "bootstrap", "--replace-site")
         for index in range(1 if IS_CONTROL else 3):
             cluster.publish_files({"other": b"%d" % index})
         result = cluster.run_command("backup", directory)

@@ -17,6 +17,7 @@ from regressions.support.case import IS_CONTROL
 from regressions.support.cluster import Cluster, write_files
 from regressions.support.commands import delete_origin_entry, restore_site, run_checked
 from regressions.support.http_client import fetch_when_available
+from regressions.support.identity import use_separate_credential
 
 
 @pytest.mark.bug("W36")
@@ -29,6 +30,7 @@ def test_older_rehearsal_displaces_recovered_site():
         cluster.publish_files({"package": b"site"})
         spare_admin_config = Path(cluster.admin_config).with_name("spare.toml")
         shutil.copy(cluster.admin_config, spare_admin_config)
+        use_separate_credential(spare_admin_config)
         run_checked(cluster, "origins remove", spare["name"])
         cluster.kill_node(spare)
         for path in [cluster.admin_config, *(node["config"] for node in members + cluster.edges)]:
