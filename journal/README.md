@@ -102,6 +102,7 @@ seen once) and T (faults of the tests).
 - [Blobs in a bucket](bucket.md)
 - [The origins' cache of the bucket](bucket-cache.md)
 - [Maintenance loops, and what one failed item does](maintenance-loops.md)
+- [Keeping the last good copy](last-good-copy.md)
 - [Packs for small blobs at the origin](origin-packs.md)
 - [Backup and restore](backup.md)
 
