@@ -41,6 +41,7 @@ What writing the cases showed:
 | W251: `--files-from` missed hard links | W604 |
 | W101: requests with `gzip, deflate, zstd` accepted a cut | W611 |
 | W42, B401: a restore under a slow clock repeated dates | W750; W751 remains |
+| `export` gave versions with a withheld date one time | W800 |
 | Partial files of `get` and `export` were published | W605 |
 | The hash cache missed changes | W609, W610 |
 | W74: a cut first download behind a proxy kept its tag | W74 |
@@ -74,7 +75,7 @@ What writing the cases showed:
 | Subject | With a case | Without one |
 |---|---|---|
 | Copies and lost histories | L3, L9, L800 (publisher of 0.4.0), L64 (a unit test) | L80 |
-| Withheld dates | W800, W801 | |
+| Withheld dates | W801 | |
 | Clients that miss a cut or keep a wrong copy | W46, W70, W72, H171 | W54, W66, W71 |
 | Clients that never finish, or download again | H27, H106, H136, B800 | |
 | Late revocation, and a revoked administrator | X800, X41 | |
