@@ -9,7 +9,10 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use object_store::{
-    GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3, path::Path,
+    GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutPayload,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
 };
 use splitkey_catalog::state::{BlobLocation, ObjectName, StoredObject};
 use splitkey_store::{Segment, VerifiedSegment};
@@ -161,6 +164,25 @@ impl Bucket {
         result
     }
 
+    /// Some stores answer 403 for an absent key if `s3:ListBucket` is limited to a prefix, so a listing decides.
+    async fn classify_read_error(&self, path: &Path, error: object_store::Error) -> BucketError {
+        let options = PaginatedListOptions {
+            max_keys: Some(1),
+            ..Default::default()
+        };
+        if matches!(error, object_store::Error::PermissionDenied { .. })
+            && let Ok(page) = (self.0.client.list_paginated(Some(path.as_ref()), options)).await
+            // `path` sorts before every other key that starts with it.
+            && match page.result.objects.first() {
+                Some(first) => first.location != *path,
+                None => page.page_token.is_none_or(|token| token.is_empty()),
+            }
+        {
+            return BucketError::Damaged(format!("object {path} is absent"));
+        }
+        error.into()
+    }
+
     /// Returns the head of the reply to a GET.
     async fn request_object(&self, path: &Path, range: Option<Range<u64>>) -> Result<GetResult> {
         let options = GetOptions::new().with_range(range.clone());
@@ -175,7 +197,8 @@ impl Bucket {
                     _ => error.into(),
                 })
             }
-            result => Ok(result?),
+            Err(error) => Err(self.classify_read_error(path, error).await),
+            Ok(response) => Ok(response),
         }
     }
 
@@ -346,8 +369,11 @@ impl Bucket {
             let path = self.0.url.format_part_key(object.name, part_index);
             self.run_operation("head", HEAD_TIMEOUT, async move |bucket| {
                 match bucket.0.client.head(&path).await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(0),
-                    result => Ok(result?.size),
+                    Ok(metadata) => Ok(metadata.size),
+                    Err(error) => match bucket.classify_read_error(&path, error).await {
+                        BucketError::Damaged(_) => Ok(0),
+                        error => Err(error),
+                    },
                 }
             })
         });

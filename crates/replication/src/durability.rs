@@ -67,6 +67,7 @@ impl Replicator {
         let is_lifted = |blob: &BlobRef| state.get_lifted_blobs().contains(blob);
         let (mut local_blobs, others): (Vec<_>, Vec<_>) = (blobs.iter().copied())
             .partition(|blob| phase == StorePhase::MovingToLocal && is_lifted(blob));
+        self.probe_sample(state.clone(), &others).await;
         let mut blobs_to_upload = Vec::new();
         for blob in self.select_unstored(state.clone(), others).await? {
             match phase == StorePhase::Bucket || is_lifted(&blob) {

@@ -1,28 +1,14 @@
 """BKT-4, PUB-1, PUB-20: what the bucket loses or corrupts is found, and what it still has is not reported."""
 
-import re
-import threading
-
 import pytest
 
 from regressions.support.bucket import BucketCluster, FaultyRequestHandler, S3Server
+from regressions.support.bucket_faults import list_all_keys, stop_bucket_requests
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import KIB, MIB, create_content, write_files
 from regressions.support.commands import restore_site, run_checked, run_logged
 from regressions.support.disks import get_blob_path
 from regressions.support.waiting import wait_until
-
-
-def list_all_keys(server):
-    return re.findall(r"<Key>(site/[^<]*)</Key>", server.send_request("GET", "?list-type=2")[1].decode())
-
-
-def stop_bucket_requests(cluster):
-    """A running origin restores the marker, and SeaweedFS completes the writes of its first 15 s late."""
-    for origin in cluster.origins:
-        cluster.kill_node(origin)
-    is_idle = wait_until(lambda: all("process_request" not in thread.name for thread in threading.enumerate()), 60)
-    require_condition(is_idle, "the proxy still forwards a request")
 
 
 @pytest.mark.bug("L730")

@@ -186,6 +186,7 @@ pub(super) async fn download_pack(
         replicator.get_cluster_view(),
         replicator.find_missing(blobs.clone()).await,
     );
+    replicator.recheck_blobs(absent.clone()).await;
     let unstored =
         (replicator.select_unstored(replicator.get_applied_state(), absent.clone())).await?;
     let mut counts = replicator.count_copies(&view, &unstored);

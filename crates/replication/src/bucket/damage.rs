@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, future::join_all};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use splitkey_bucket::{
     Bucket, BucketError,
@@ -13,7 +13,7 @@ use splitkey_bucket::{
 };
 use splitkey_catalog::{
     catch_async_read_error,
-    state::{BlobLocation, BucketCommand, ObjectId, StoredObject},
+    state::{BlobLocation, BucketCommand, BucketState, ObjectId, StoredObject},
 };
 use splitkey_store::{BlobHash, BlobRef, SEGMENT_SIZE, Segment, is_small};
 use tokio::time::sleep;
@@ -29,6 +29,8 @@ const READ_CONCURRENCY: usize = 4;
 /// Of the damaged blobs, in each `publishing.audit_interval`.
 const RECHECK_COUNT: usize = 256;
 const RECHECK_CONCURRENCY: usize = 8;
+/// A command that needs damaged blobs waits this long for their reads.
+const COMMAND_RECHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The objects that are being examined because a read has contradicted the catalog.
@@ -159,7 +161,7 @@ impl Replicator {
             return Ok(());
         };
         self.check_marker(&state).await?;
-        self.0.bucket.replica_check.check_not_refuted()?;
+        self.check_not_replica(&state).await?;
         tracing::error!(
             blob_count = segments.len(),
             example = %example.blob.hash,
@@ -282,34 +284,60 @@ impl Replicator {
         }
     }
 
-    /// Ends the record of each damaged blob that can be read again, as after a fault of the network.
-    async fn recheck_damaged_blobs(&self) -> anyhow::Result<()> {
-        let (bucket, state) = (self.0.bucket.get_bucket()?, self.get_applied_state());
+    /// Reads the damaged segments that `select` returns, until `stop` ends, and ends the record of each that is
+    /// intact, as after an outage of a part of the store.
+    async fn recheck_segments(
+        &self,
+        select: impl FnOnce(&BucketState) -> Vec<Segment> + Send + 'static,
+        stop: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        let state = self.get_applied_state();
+        if state.get_bucket().count_damaged_blobs() == 0 {
+            return Ok(());
+        }
+        let bucket = self.0.bucket.get_bucket()?;
         self.0.bucket.replica_check.check_not_refuted()?;
         let search = self.run_blocking(move |_| {
-            let start = BlobRef {
-                hash: BlobHash(rand::random()),
-                size: 0,
-            };
-            let segments = state.get_bucket().iter_damaged_segments(start);
             let locate =
                 |segment: Segment| Some((segment, state.get_bucket().get_location(segment.blob)?));
-            Vec::from_iter(segments.take(RECHECK_COUNT).filter_map(locate))
+            Vec::from_iter(select(state.get_bucket()).into_iter().filter_map(locate))
         });
+        let reads = futures::stream::iter(search.await)
+            .map(|(segment, location)| async move {
+                let result = bucket.read_segment(segment, location).await;
+                result.ok().map(|_| (location.object.id, segment))
+            })
+            .buffer_unordered(RECHECK_CONCURRENCY)
+            .take_until(stop);
         let mut intact = BTreeMap::<_, Vec<_>>::new();
-        for batch in search.await.chunks(RECHECK_CONCURRENCY) {
-            let reads =
-                (batch.iter()).map(|&(segment, location)| bucket.read_segment(segment, location));
-            for (result, (segment, location)) in join_all(reads).await.iter().zip(batch) {
-                if result.is_ok() {
-                    intact.entry(location.object.id).or_default().push(*segment);
-                }
-            }
+        for (object, segment) in reads.collect::<Vec<_>>().await.into_iter().flatten() {
+            intact.entry(object).or_default().push(segment);
         }
         for (object, segments) in intact {
             self.set_damaged(object, segments, false).await?;
         }
         Ok(())
+    }
+
+    /// Must precede a refusal to send `blobs` because of their records of damage.
+    pub(crate) async fn recheck_blobs(&self, blobs: Vec<BlobRef>) {
+        let select = move |bucket: &BucketState| {
+            Vec::from_iter((blobs.iter()).filter_map(|blob| bucket.get_damaged_segment(*blob)))
+        };
+        if let Err(error) = (self.recheck_segments(select, sleep(COMMAND_RECHECK_TIMEOUT))).await {
+            tracing::debug!("cannot read the damaged objects again: {error:#}");
+        }
+    }
+
+    async fn recheck_damaged_blobs(&self) -> anyhow::Result<()> {
+        let select = |bucket: &BucketState| {
+            let start = BlobRef {
+                hash: BlobHash(rand::random()),
+                size: 0,
+            };
+            Vec::from_iter(bucket.iter_damaged_segments(start).take(RECHECK_COUNT))
+        };
+        self.recheck_segments(select, std::future::pending()).await
     }
 }
 

@@ -8,7 +8,7 @@ use splitkey_catalog::state::{ObjectId, ObjectName, StorePhase};
 use splitkey_link::wait_for_tick;
 use splitkey_store::SourceRole;
 
-use super::marker::is_bucket_in_use;
+use super::marker::{MarkerCheck, is_bucket_in_use};
 use crate::Replicator;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,10 +42,14 @@ impl Replicator {
     pub(super) fn describe_bucket_problem(&self) -> Option<String> {
         let store = &self.0.bucket;
         let refutation = store.replica_check.check_not_refuted().err();
-        let is_failing = store.get_source_role() == SourceRole::FailingPrimary;
+        let check = store.marker_check.lock().clone();
+        let is_failing = match store.get_source_role() {
+            SourceRole::Fallback => false,
+            SourceRole::Primary => check.as_ref().is_some_and(MarkerCheck::has_lasting_error),
+            SourceRole::FailingPrimary => true,
+        };
         let describe_failure = || {
-            let check = store.marker_check.lock();
-            (check.as_ref().and_then(|check| check.error.clone()))
+            (check.and_then(|check| check.error))
                 .unwrap_or_else(|| "the bucket does not answer requests for objects".into())
         };
         (refutation.map(|error| error.to_string())).or_else(|| is_failing.then(describe_failure))

@@ -12,6 +12,8 @@ use crate::Replicator;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A marker that has failed for this time is reported although objects can be read.
+const REPORT_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -27,8 +29,15 @@ pub(super) struct MissingMarker {
 pub(super) struct MarkerCheck {
     marker: u64,
     pub error: Option<String>,
+    failing_since: Option<Instant>,
     /// The last that was read. It keeps a replaced cluster from taking the place of a lost one.
     owner: Option<Rank>,
+}
+
+impl MarkerCheck {
+    pub fn has_lasting_error(&self) -> bool {
+        (self.failing_since).is_some_and(|time| time.elapsed() >= REPORT_DELAY)
+    }
 }
 
 /// The replacement epoch and the epoch of a cluster, which order clusters as edges do.
@@ -136,6 +145,10 @@ impl Replicator {
         let check = MarkerCheck {
             marker,
             error: error.map(|error| format!("{error:#}")),
+            failing_since: error.map(|_| {
+                (previous.as_ref().and_then(|check| check.failing_since))
+                    .unwrap_or_else(Instant::now)
+            }),
             owner: (result.as_ref().ok().and_then(|content| content.owner))
                 .or(previous.as_ref().and_then(|check| check.owner)),
         };

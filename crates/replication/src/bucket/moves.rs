@@ -473,6 +473,8 @@ impl Replicator {
             StorePhase::MovingToLocal => {
                 let view = &self.get_cluster_view();
                 let copy = |blobs: Vec<_>| async move {
+                    self.recheck_blobs(self.find_missing(blobs.clone()).await)
+                        .await;
                     let blobs = Arc::<[_]>::from(blobs);
                     self.store_on_majority(view, blobs.clone()).await?;
                     self.store_on_all(blobs).await;

@@ -205,9 +205,10 @@ impl Replicator {
                             }
                             return Some(content);
                         }
-                        Err(BucketError::Unavailable(cause)) if !is_recorded => {
+                        // The record of damage may come from an outage of a part of the store.
+                        Err(BucketError::Unavailable(cause)) => {
                             tracing::debug!("{cause}");
-                            if !bucket.is_failing() {
+                            if !is_recorded && !bucket.is_failing() {
                                 self.start_examination(segment, location);
                             }
                             sleep(RETRY_DELAY).await;

@@ -1,7 +1,10 @@
 //! Tells the site's bucket from a replica, which has the marker too. An origin writes a new nonce, and a
 //! majority of the voters must find it in their buckets.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -38,8 +41,8 @@ enum Verdict {
 #[derive(Default)]
 pub(super) struct ReplicaCheck {
     verdict: Mutex<Verdict>,
-    /// The end of the last comparison, and why it gave no verdict. Held during a comparison.
-    last_comparison: tokio::sync::Mutex<Option<(Instant, Option<String>)>>,
+    /// The duration of the last comparison, and why it gave no verdict. Held during a comparison.
+    last_comparison: tokio::sync::Mutex<Option<(Range<Instant>, Option<String>)>>,
 }
 
 impl ReplicaCheck {
@@ -135,6 +138,22 @@ impl Replicator {
 
     /// Fails unless a majority of the voters has once found this origin's nonce, and none has refuted that since.
     pub(super) async fn check_shared_bucket(&self, state: &CatalogState) -> anyhow::Result<()> {
+        self.check_proof(state, None).await
+    }
+
+    /// Fails if a new comparison refutes this origin: an object that seems lost may be in a bucket to which the
+    /// other origins have just moved. It needs no proof, since a full bucket refuses the nonce.
+    pub(super) async fn check_not_replica(&self, state: &CatalogState) -> anyhow::Result<()> {
+        let _ = self.check_proof(state, Some(Instant::now())).await;
+        self.0.bucket.replica_check.check_not_refuted()
+    }
+
+    /// Repeats the comparison if it has expired, or began before `earliest_start`.
+    async fn check_proof(
+        &self,
+        state: &CatalogState,
+        earliest_start: Option<Instant>,
+    ) -> anyhow::Result<()> {
         let marker = (state.get_bucket().get_summary().marker).context("the site has no bucket")?;
         let check = &self.0.bucket.replica_check;
         let is_proved = || matches!(*check.verdict.lock(), Verdict::Proved(own) if own == marker);
@@ -143,14 +162,20 @@ impl Replicator {
             true => PROOF_LIFETIME,
             false => RESULT_LIFETIME,
         };
-        if (last_comparison.as_ref()).is_none_or(|(time, _)| time.elapsed() >= lifetime) {
+        if (last_comparison.as_ref()).is_none_or(|(times, _)| {
+            times.end.elapsed() >= lifetime || Some(times.start) < earliest_start
+        }) {
+            let started_at = Instant::now();
             let mut result = self.compare_buckets(state, marker).await;
             // The process that this one has replaced may have overwritten the nonce.
             if matches!(result, Ok(Verdict::Refuted { .. })) && check.check_not_refuted().is_ok() {
                 result = self.compare_buckets(state, marker).await;
             }
             let error = result.map(|verdict| *check.verdict.lock() = verdict).err();
-            *last_comparison = Some((Instant::now(), error.map(|error| format!("{error:#}"))));
+            *last_comparison = Some((
+                started_at..Instant::now(),
+                error.map(|error| format!("{error:#}")),
+            ));
         }
         check.check_not_refuted()?;
         match last_comparison

@@ -6,8 +6,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashSet;
-use splitkey_bucket::MetadataKey;
+use splitkey_bucket::{BucketError, MetadataKey};
 use splitkey_catalog::{
     CatalogState,
     state::{BucketState, Namespace, ObjectName, StoredObject},
@@ -17,6 +18,8 @@ use splitkey_store::BlobRef;
 use crate::{Replicator, admin::RequestError};
 
 pub(super) const CHECK_CONCURRENCY: usize = 32;
+/// The blobs among which [`Replicator::probe_sample`] looks for one with an object.
+const SAMPLE_COUNT: usize = 16;
 
 /// The objects that await a complete pass of the scrub.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,7 +27,7 @@ pub(super) enum Unchecked {
     None,
     /// Those that an earlier cluster wrote.
     Inherited,
-    /// The bucket has lost its marker together with every object that was tried.
+    /// The bucket has lost its marker together with every object that was tried, or a sample of a publish.
     All,
 }
 
@@ -84,19 +87,17 @@ pub(super) fn group_by_object(
 }
 
 impl Replicator {
-    /// Reads from the bucket whether a scrub has ended, unless that is known.
+    /// Reads from the bucket whether a scrub has ended, or another origin has asked for one.
     pub(super) async fn update_unchecked_objects(
         &self,
         state: &CatalogState,
     ) -> anyhow::Result<()> {
         let (namespace, known) = (get_namespace(state)?, &self.0.bucket.unchecked_objects.0);
-        if *known.lock() == Some((namespace, Unchecked::None)) {
-            return Ok(());
-        }
         let key = MetadataKey::Scrubbed(namespace);
         let unchecked = match self.0.bucket.get_bucket()?.read_metadata(key).await? {
             None => get_default(state),
             Some([0]) => Unchecked::All,
+            Some(_) if *known.lock() == Some((namespace, Unchecked::None)) => return Ok(()),
             Some(_) => {
                 // The applied state must have the damage that the scrub has recorded.
                 self.0.catalog.read_barrier().await?;
@@ -131,6 +132,33 @@ impl Replicator {
             .write_metadata(key, &[is_done.into()]))
         .await?;
         self.update_unchecked_objects(state).await
+    }
+
+    /// Probes the object of one of `blobs`, and takes its absence for a sign that any other may be gone. The marker
+    /// cannot show that, because the origins write it again until the last object is deleted.
+    pub(crate) async fn probe_sample(&self, state: Arc<CatalogState>, blobs: &[BlobRef]) {
+        let unchecked_objects = &self.0.bucket.unchecked_objects;
+        let samples = Vec::from_iter(blobs.sample(&mut rand::rng(), SAMPLE_COUNT).copied());
+        let searched_state = state.clone();
+        let find_location = move |_: &_| {
+            let bucket = searched_state.get_bucket();
+            (samples.into_iter().filter(|blob| !bucket.is_damaged(*blob)))
+                .find_map(|blob| bucket.get_location(blob))
+        };
+        if let Some(bucket) = &self.0.bucket.bucket
+            && !bucket.is_failing()
+            && unchecked_objects.get_unchecked(&state) != Unchecked::All
+            && let Some(location) = self.run_blocking(find_location).await
+            && let Err(BucketError::Damaged(_)) = bucket.probe_object(location.object, 0).await
+        {
+            // The other origins learn of it, and the leader lists all objects. A failure only delays that.
+            if self.check_marker(&state).await.is_ok()
+                && self.check_not_replica(&state).await.is_ok()
+            {
+                let _ = self.mark_all_objects_unchecked(&state).await;
+            }
+            unchecked_objects.reset(&state);
+        }
     }
 
     /// Returns those of `blobs` of which the bucket has no intact copy. It asks the bucket about unchecked objects.
