@@ -19,7 +19,8 @@ def test_commit_repeats_upload():
         config = cluster.create_admin_config([follower])
         cluster.proxy.request_counts.clear()
         for index in range(5):
-            process = cluster.start_publish({"file": b"%d" % index}, config=config)
+            # The proxy would count the read of a file of one byte as a probe.
+            process = cluster.start_publish({"file": b"version %d" % index}, config=config)
             output, _ = process.communicate(timeout=280)
             assert process.returncode == 0, output
         assert cluster.proxy.request_counts["GET"] == 0, cluster.proxy.request_counts
