@@ -87,9 +87,11 @@ follow only a leader that is cut off, since they lose more by a restart.
 | **Copy the other members, then zero the member in the retired pack** | Earlier backups and a former cluster lose only what is taken down |
 
 It is the only key that is written twice. A review found that a corrupt read would be written back, and that a delayed PUT could undo a later redaction. So the body
-has only verified members, the PUT has `If-Match`, and a read must show the zeros. A store that ignores `If-Match` and delays a PUT past the next takedown in the same
-pack would bring that content back until the pack is deleted. The pack grows by one byte, by which a restored catalog's check of sizes notices it.
-If the redaction fails for 20 s, the pack is deleted: the takedown outranks the earlier backups.
+has only verified members, the PUT has `If-Match`, and a read must show the zeros. If the store refuses the PUT and the pack is unchanged, it is repeated without the condition
+([L891](bugs/l891-store-refuses-if-match.md)). Without it, a delayed PUT can undo the next takedown in the same pack, so the pack is read again after one `publishing.audit_interval`
+([X895](bugs/x895-delayed-redaction.md)). The pack grows by one byte, by which a restored catalog's check of sizes notices it.
+After five failures, which take about 20 s, the members that fail verification are zeroed too ([L892](bugs/l892-corrupt-member-stops-redaction.md)). If that fails, the pack is
+deleted: the takedown outranks the earlier backups.
 
 ## The deletion delay
 

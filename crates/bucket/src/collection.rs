@@ -81,9 +81,14 @@ impl Bucket {
         .await
     }
 
-    /// Overwrites the members `blobs` of the pack `object` with zeros. Succeeds only once a read has shown that, or
-    /// that the pack is absent.
-    pub async fn redact_members(&self, object: StoredObject, blobs: Vec<BlobRef>) -> Result<()> {
+    /// Overwrites the members `blobs` of the pack `object` with zeros, and with `erases_damage` also those that fail
+    /// verification. Succeeds only once a read has shown that, or that the pack is absent. Returns whether it wrote.
+    pub async fn redact_members(
+        &self,
+        object: StoredObject,
+        blobs: Vec<BlobRef>,
+        erases_damage: bool,
+    ) -> Result<bool> {
         let path = self.get_url().format_part_key(object.name, 0);
         self.run_operation("redact", REDACTION_TIMEOUT, async move |bucket| {
             let client = bucket.get_client();
@@ -102,19 +107,28 @@ impl Bucket {
                 }
                 let e_tag = response.meta.e_tag.clone();
                 let content = response.bytes().await?;
-                let redacted = redact_pack(&object, &content, &blobs).ok_or_else(report_damage)?;
+                let redacted = redact_pack(&object, &content, &blobs, erases_damage)
+                    .ok_or_else(report_damage)?;
                 Ok((redacted != content).then_some((redacted, e_tag)))
             };
             let Some((content, e_tag)) = read_redacted().await? else {
-                return Ok(());
+                return Ok(false);
             };
             // A delayed request must not undo a later redaction or deletion.
             let version = None;
             let mode = PutMode::Update(UpdateVersion { e_tag, version });
-            (client.put_opts(&path, content.into(), mode.into()).await)
-                .map_err(convert_to_unavailable)?;
+            let payload = content.clone().into();
+            if let Err(error) = client.put_opts(&path, payload, mode.into()).await {
+                // Some stores reject every `If-Match`, each with a status of its own.
+                match read_redacted().await? {
+                    None => return Ok(true),
+                    Some((current, _)) if current == content => {}
+                    Some(_) => return Err(convert_to_unavailable(error)),
+                }
+                (client.put(&path, content.into()).await).map_err(convert_to_unavailable)?;
+            }
             match read_redacted().await? {
-                None => Ok(()),
+                None => Ok(true),
                 Some(_) => Err(BucketError::Unavailable(format!(
                     "object {path} is unchanged after it was overwritten"
                 ))),

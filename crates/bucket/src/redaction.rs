@@ -6,22 +6,28 @@ use splitkey_store::{BlobRef, Segment, VerifiedSegment};
 
 use crate::layout::locate_segment;
 
-/// Returns `content` with zeros in place of the members `blobs`, or `None` if another member is neither intact nor
-/// zeros. The result is one byte longer than the pack was, by which a listing shows that it may lack members.
+/// Returns `content` with zeros in place of the members `blobs`. Another member that is neither intact nor zeros is
+/// erased too if `erases_damage`, and otherwise gives `None`. The result is one byte longer than the pack was, by
+/// which a listing shows that it may lack members.
 pub(crate) fn redact_pack(
     object: &StoredObject,
     content: &Bytes,
     blobs: &[BlobRef],
+    erases_damage: bool,
 ) -> Option<Bytes> {
     let mut redacted = Vec::with_capacity(content.len() + 1);
     for (blob, location) in object.iter_locations() {
         let segment = Segment::from_offset(blob, 0);
         let range = locate_segment(segment, location).1;
         if !blobs.contains(&blob) {
-            let encoded = content.get(range.start as usize..range.end as usize)?;
-            if encoded.iter().any(|byte| *byte != 0) {
-                VerifiedSegment::decode(segment, &content.slice_ref(encoded))?;
-                redacted.extend_from_slice(encoded);
+            let is_intact = |encoded: &&[u8]| {
+                encoded.iter().all(|byte| *byte == 0)
+                    || VerifiedSegment::decode(segment, &content.slice_ref(encoded)).is_some()
+            };
+            match (content.get(range.start as usize..range.end as usize)).filter(is_intact) {
+                Some(encoded) => redacted.extend_from_slice(encoded),
+                None if erases_damage => {}
+                None => return None,
             }
         }
         redacted.resize(range.end as usize, 0);
@@ -55,8 +61,12 @@ mod tests {
             ("aabbb", 1, None),
             ("axbbbc", 1, None),
         ] {
-            let redacted = redact_pack(&object, &content.into(), &[members[index]]);
+            let redacted = redact_pack(&object, &content.into(), &[members[index]], false);
             assert_eq!(redacted, expected.map(Bytes::from), "{content:?}");
+        }
+        for (content, expected) in [("aabbb", "aa\0\0\0\0\0"), ("axbbbc", "\0\0\0\0\0c\0")] {
+            let redacted = redact_pack(&object, &content.into(), &[members[1]], true);
+            assert_eq!(redacted, Some(expected.into()), "{content:?}");
         }
     }
 }

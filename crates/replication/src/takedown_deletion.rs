@@ -17,7 +17,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const TAKEDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A takedown is overdue after this time, unless it waits for a response.
-const OVERDUE_DELAY: Duration = Duration::from_secs(15);
+pub(crate) const OVERDUE_DELAY: Duration = Duration::from_secs(15);
 const OVERDUE_DELAY_WITH_RESPONSE: Duration = Duration::from_hours(1);
 
 /// For how long and why some taken-down content has not been deleted.

@@ -39,9 +39,9 @@ def test_earlier_catalog_backup_keeps_the_other_files_of_the_pack(tmp_path):
         cluster.check_files(SECRETS)
 
 
-class UnconditionalStoreHandler(FaultyRequestHandler):
+class WriteOnceStoreHandler(FaultyRequestHandler):
     def do_PUT(self):
-        if "If-Match" in self.headers:
+        if self.path.split("/", 2)[2] in self.server.store.list_objects():
             self.rfile.read(int(self.headers["Content-Length"]))
             self.send_reply(501, [], b"<Error><Code>NotImplemented</Code></Error>")
         else:
@@ -50,7 +50,7 @@ class UnconditionalStoreHandler(FaultyRequestHandler):
 
 def test_pack_is_deleted_if_the_store_refuses_its_redaction():
     with S3Server() as server, BucketCluster(server, 1) as cluster:
-        cluster.proxy.RequestHandlerClass = UnconditionalStoreHandler
+        cluster.proxy.RequestHandlerClass, cluster.proxy.store = WriteOnceStoreHandler, server
         cluster.restart_origins()
         cluster.publish_files(SMALL_FILES | SECRETS)
         assert take_down(cluster, "first", SECRETS["first"])

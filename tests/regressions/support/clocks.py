@@ -45,6 +45,8 @@ long syscall(long number, ...) {
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (result == 0) time->tv_sec += get_offset(clock);
+    if (result == 0 && clock == CLOCK_REALTIME && (time->tv_nsec += LEAD_NANOSECONDS) >= 1000000000)
+        time->tv_nsec -= 1000000000, time->tv_sec++;
     return result;
 }
 """
@@ -54,15 +56,16 @@ class AdjustableClock:
     """Restarts `origins` with a preloaded library (needs cc) that adds an offset to their wall clocks.
 
     With `shifts_monotonic`, it shifts their monotonic clocks too, so the offset may only grow. Unlike libfaketime,
-    the library takes no lock.
+    the library takes no lock. The wall clocks are always ahead by `lead_nanoseconds`, which must be less than a second.
     """
 
-    def __init__(self, cluster, origins, shifts_monotonic=False):
+    def __init__(self, cluster, origins, shifts_monotonic=False, lead_nanoseconds=0):
         directory = Path(tempfile.mkdtemp(prefix="clock-", dir=cluster.directory))
         self.offset_file, library, environment = directory / "offset", directory / "clock.so", cluster.environment
         self.offset_file.write_bytes(bytes(8))
+        definitions = [f"-DSHIFTS_MONOTONIC={shifts_monotonic:d}", f"-DLEAD_NANOSECONDS={lead_nanoseconds}"]
         subprocess.run(
-            ["cc", f"-DSHIFTS_MONOTONIC={shifts_monotonic:d}", "-shared", "-fPIC", "-o", library, "-x", "c", "-"],
+            ["cc", *definitions, "-shared", "-fPIC", "-o", library, "-x", "c", "-"],
             input=CLOCK_LIBRARY_SOURCE,
             text=True,
             check=True,

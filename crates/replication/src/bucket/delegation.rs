@@ -5,13 +5,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use splitkey_admin_api::bucket::BucketReport;
+use splitkey_catalog::CatalogState;
 use splitkey_link::{
     Endpoint,
     rpc::{Route, Rpc},
 };
 use tokio::time::timeout;
 
-use crate::{Replicator, peer_api::declare_route};
+use super::collection::PurgeStatus;
+use crate::{Replicator, peer_api::declare_route, takedown_deletion::OVERDUE_DELAY};
 
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const LEASE_DURATION: Duration = Duration::from_secs(5);
@@ -24,13 +26,13 @@ const MAX_FAILURE_TIMEOUT: Duration = Duration::from_mins(10);
 const RETURN_DELAY: Duration = Duration::from_hours(1);
 
 /// Has an origin collect for [`LEASE_DURATION`], unless it cannot use the bucket. With `true` it also moves and
-/// scrubs. Returns its report. Release 0.5.0 lacks it.
+/// scrubs. Release 0.5.0 lacks it.
 pub(super) struct LendBucketWork;
 
 impl Rpc for LendBucketWork {
     const ROUTE: Route = declare_route("/origin/store/lend-work");
     type Request = bool;
-    type Reply = BucketReport;
+    type Reply = (BucketReport, PurgeStatus);
 }
 
 #[derive(Default)]
@@ -39,6 +41,45 @@ pub(super) struct Delegation {
     lease: Mutex<Option<(Instant, bool)>>,
     /// The last report of the origin to which this leader has lent the work, and whether that includes the moves.
     pub delegate: Mutex<Option<(BucketReport, bool)>>,
+    purge_failure: Mutex<Option<PurgeFailure>>,
+}
+
+/// The leader's record of purges that fail at one collector after another, each of which counts only its own time.
+struct PurgeFailure {
+    since: Instant,
+    description: String,
+    is_reported_by_collector: bool,
+}
+
+impl Delegation {
+    fn record_purge_status(&self, status: PurgeStatus) {
+        let mut failure = self.purge_failure.lock();
+        let earlier = failure.take();
+        *failure = match status {
+            PurgeStatus::Working => None,
+            PurgeStatus::Unknown => earlier.map(|earlier| PurgeFailure {
+                is_reported_by_collector: false,
+                ..earlier
+            }),
+            PurgeStatus::Failing {
+                description,
+                is_overdue,
+            } => Some(PurgeFailure {
+                since: earlier.map_or_else(Instant::now, |earlier| earlier.since),
+                description,
+                is_reported_by_collector: is_overdue,
+            }),
+        };
+    }
+
+    /// Returns the failure of purges that is overdue only by the time of all collectors together.
+    pub fn describe_overdue_purge(&self) -> Option<String> {
+        let failure = self.purge_failure.lock();
+        let failure = failure
+            .as_ref()
+            .filter(|failure| !failure.is_reported_by_collector)?;
+        (failure.since.elapsed() >= OVERDUE_DELAY).then(|| failure.description.clone())
+    }
 }
 
 impl Replicator {
@@ -63,11 +104,15 @@ impl Replicator {
         self.has_bucket_work(true)
     }
 
-    pub(super) fn accept_bucket_work(&self, includes_moves: bool) -> BucketReport {
+    fn get_purge_status(&self) -> PurgeStatus {
+        (self.0.bucket.collection.takedowns).get_status(&self.get_applied_state())
+    }
+
+    pub(super) fn accept_bucket_work(&self, includes_moves: bool) -> (BucketReport, PurgeStatus) {
         let report = self.create_bucket_report();
         *self.0.bucket.delegation.lease.lock() =
             (report.error.is_none()).then(|| (Instant::now(), includes_moves));
-        report
+        (report, self.get_purge_status())
     }
 
     /// Returns the report of `peer` if it has taken the work.
@@ -77,8 +122,10 @@ impl Replicator {
         includes_moves: bool,
     ) -> Option<BucketReport> {
         let request = (self.0.control_client).invoke(LendBucketWork, peer, &includes_moves);
-        let report = timeout(REQUEST_TIMEOUT, request).await.ok()?.ok()?;
-        report.error.is_none().then_some(report)
+        let reply = timeout(REQUEST_TIMEOUT, request).await.ok()?.ok();
+        let (report, purge_status) = reply.filter(|(report, _)| report.error.is_none())?;
+        self.0.bucket.delegation.record_purge_status(purge_status);
+        Some(report)
     }
 }
 
@@ -136,21 +183,30 @@ impl Rotation {
 
 pub(super) async fn delegate_periodically(replicator: Replicator) {
     let (store, mut rotation) = (&replicator.0.bucket, Rotation::new());
+    let may_have_objects =
+        |state: &CatalogState| state.get_bucket().get_summary().may_have_objects();
+    let mut is_in_charge = false;
     loop {
-        replicator
-            .wait_for_state(|state| state.get_bucket().get_summary().may_have_objects())
-            .await;
+        // Otherwise one more iteration must end the delegation and its reports.
+        if !is_in_charge {
+            replicator.wait_for_state(may_have_objects).await;
+        }
         splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
-        store
-            .collection
-            .observe_time(&replicator.get_applied_state());
+        let state = replicator.get_applied_state();
+        store.collection.observe_time(&state);
         let previous_name = rotation.delegate_name.clone();
-        let delegate = if replicator.is_leader() {
+        is_in_charge = replicator.is_leader() && may_have_objects(&state);
+        drop(state);
+        let delegate = if is_in_charge {
             rotation.choose_delegate(&replicator).await
         } else {
             rotation = Rotation::new();
+            *store.delegation.purge_failure.lock() = None;
             None
         };
+        if delegate.is_none() && is_in_charge {
+            (store.delegation).record_purge_status(replicator.get_purge_status());
+        }
         *store.delegation.delegate.lock() = delegate;
         if rotation.delegate_name != previous_name {
             let name = rotation.delegate_name.as_deref().unwrap_or("the leader");

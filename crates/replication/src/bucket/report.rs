@@ -84,7 +84,8 @@ impl Replicator {
     pub(super) fn create_deletion_report(&self) -> DeletionReport {
         let state = self.get_applied_state();
         let in_bucket = self.0.bucket.collection.takedowns.describe_overdue();
-        let in_bucket = in_bucket.filter(|_| self.is_collector());
+        let in_bucket = (in_bucket.filter(|_| self.is_collector()))
+            .or_else(|| self.0.bucket.delegation.describe_overdue_purge());
         let on_disks = self.0.local_takedowns.list_overdue();
         DeletionReport {
             overdue_takedowns: Vec::from_iter(in_bucket.into_iter().chain(on_disks)),

@@ -16,7 +16,9 @@ use parking_lot::Mutex;
 use splitkey_catalog::CatalogState;
 
 pub(super) use self::{
-    garbage::collect_periodically, orphans::sweep_periodically, takedowns::purge_periodically,
+    garbage::collect_periodically,
+    orphans::sweep_periodically,
+    takedowns::{PurgeStatus, purge_periodically},
 };
 use self::{retirement_clock::RetirementClock, takedowns::PendingObjects};
 use super::delegation::CHECK_INTERVAL;

@@ -10,7 +10,7 @@ use splitkey_catalog::{
 use tokio::time::sleep;
 
 use super::{CHECK_INTERVAL, Task};
-use crate::Replicator;
+use crate::{Replicator, bucket::marker::MissingMarker};
 
 #[derive(Default)]
 struct Sweeper {
@@ -51,8 +51,19 @@ impl Sweeper {
         end_epoch: u32,
     ) -> anyhow::Result<()> {
         let state = replicator.read_current_state().await?;
-        replicator.get_collectable_bucket(&state).await?;
         let summary = *state.get_bucket().get_summary();
+        if let Err(error) = replicator.get_collectable_bucket(&state).await {
+            // The operator may empty or replace a bucket in which the site has no recorded object.
+            let (None, Some(marker), true) = (
+                summary.get_binding_marker(),
+                summary.marker,
+                error.is::<MissingMarker>(),
+            ) else {
+                return Err(error);
+            };
+            replicator.confirm_marker_loss(marker, &error).await?;
+            return replicator.record_empty_bucket(summary).await;
+        }
         let epochs = summary.first_unswept_epoch..end_epoch.min(summary.first_open_epoch);
         let (mut first_unswept_epoch, mut result) = (epochs.start, Ok(()));
         self.swept_epochs.retain(|epoch| epochs.contains(epoch));

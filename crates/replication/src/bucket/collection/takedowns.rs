@@ -5,11 +5,13 @@
 
 use std::{
     collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use futures::{StreamExt, future::join_all};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use splitkey_admin_api::format::format_count;
 use splitkey_catalog::{
     CatalogState,
@@ -28,8 +30,9 @@ use crate::{Replicator, takedown_deletion::TakedownDelay};
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// The packs that are rewritten or redacted at once.
 const PACK_CONCURRENCY: usize = 8;
-/// A pack whose redaction has failed for this long is deleted, at the cost of the earlier backups.
-const REDACTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// After this many failures, which take about 20 s, a redaction also erases the members that fail verification. If that
+/// fails too, the pack is deleted, at the cost of the earlier backups.
+const MAX_REDACTION_FAILURE_COUNT: u32 = 5;
 
 #[derive(Clone)]
 enum Outcome {
@@ -55,7 +58,21 @@ struct PendingObject {
     retry_delay: Duration,
     /// A search has found it again since the attempt began.
     needs_repetition: bool,
-    redaction_failed_at: Option<Instant>,
+    has_ended_attempt: bool,
+    redaction_failure_count: u32,
+}
+
+/// How the collector's purges fare.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::bucket) enum PurgeStatus {
+    /// It has not tried every object yet.
+    Unknown,
+    Working,
+    Failing {
+        description: String,
+        /// The collector reports the failure itself.
+        is_overdue: bool,
+    },
 }
 
 #[derive(Default)]
@@ -63,6 +80,10 @@ pub(in crate::bucket) struct PendingObjects {
     objects: Mutex<BTreeMap<ObjectId, PendingObject>>,
     /// The members that have left each object that is still recorded.
     purged: Mutex<BTreeMap<ObjectId, Vec<BlobRef>>>,
+    /// When each overwritten pack is read again. Without `If-Match`, a delayed request can undo a later redaction.
+    rechecks: Mutex<BTreeMap<ObjectId, Instant>>,
+    /// This origin has looked for objects since it became the collector.
+    has_searched: AtomicBool,
 }
 
 impl PendingObjects {
@@ -77,7 +98,8 @@ impl PendingObjects {
             next_attempt_at: Some(Instant::now()),
             retry_delay: CHECK_INTERVAL / 2,
             needs_repetition: false,
-            redaction_failed_at: None,
+            has_ended_attempt: false,
+            redaction_failure_count: 0,
         });
         object.needs_repetition = true;
     }
@@ -96,6 +118,11 @@ impl PendingObjects {
 
     fn start_due_attempts(&self) -> Vec<ObjectId> {
         let (now, mut ids) = (Instant::now(), Vec::new());
+        let rechecks =
+            Vec::from_iter((self.rechecks.lock()).extract_if(.., |_, time| *time <= now));
+        for (id, _) in rechecks {
+            self.add_object(id);
+        }
         for (id, object) in self.objects.lock().iter_mut() {
             if object
                 .next_attempt_at
@@ -115,7 +142,7 @@ impl PendingObjects {
         let Some(object) = objects.get_mut(&id) else {
             return;
         };
-        object.next_attempt_at = Some(Instant::now());
+        (object.next_attempt_at, object.has_ended_attempt) = (Some(Instant::now()), true);
         match outcome {
             Outcome::Purged(blobs) if !object.needs_repetition => {
                 objects.remove(&id);
@@ -131,10 +158,15 @@ impl PendingObjects {
         }
     }
 
-    fn has_redaction_timed_out(&self, id: ObjectId) -> bool {
-        let failed_at =
-            (self.objects.lock().get(&id)).and_then(|object| object.redaction_failed_at);
-        failed_at.is_some_and(|time| time.elapsed() >= REDACTION_TIMEOUT)
+    fn get_redaction_failure_count(&self, id: ObjectId) -> u32 {
+        (self.objects.lock().get(&id)).map_or(0, |object| object.redaction_failure_count)
+    }
+
+    /// Forgets the attempts, which another origin may continue.
+    fn clear(&self) {
+        self.has_searched.store(false, Relaxed);
+        self.objects.lock().clear();
+        self.purged.lock().clear();
     }
 
     fn get_error(&self) -> Option<String> {
@@ -144,11 +176,31 @@ impl PendingObjects {
     }
 
     pub fn describe_overdue(&self) -> Option<String> {
+        self.describe_delays(TakedownDelay::describe_if_overdue)
+    }
+
+    fn describe_delays(&self, get_cause: fn(&TakedownDelay) -> Option<&str>) -> Option<String> {
         let objects = self.objects.lock();
-        let delays = objects.values().map(|object| &object.delay);
-        let overdue = Vec::from_iter(delays.filter_map(TakedownDelay::describe_if_overdue));
-        let count = format_count(overdue.len() as u64, "object");
-        (overdue.first()).map(|cause| format!("{count} of the bucket: {cause}"))
+        let causes = Vec::from_iter(
+            objects
+                .values()
+                .filter_map(|object| get_cause(&object.delay)),
+        );
+        let count = format_count(causes.len() as u64, "object");
+        (causes.first()).map(|cause| format!("{count} of the bucket: {cause}"))
+    }
+
+    pub fn get_status(&self, state: &CatalogState) -> PurgeStatus {
+        let has_tried_all = self.has_searched.load(Relaxed)
+            && (self.objects.lock().values()).all(|object| object.has_ended_attempt);
+        match self.describe_delays(|delay| delay.cause.as_deref()) {
+            Some(description) => PurgeStatus::Failing {
+                description,
+                is_overdue: self.describe_overdue().is_some(),
+            },
+            None if has_tried_all || !needs_purges(state) => PurgeStatus::Working,
+            None => PurgeStatus::Unknown,
+        }
     }
 }
 
@@ -215,6 +267,7 @@ impl Purger<'_> {
             });
             search = searching.await;
         }
+        self.pending.has_searched.store(true, Relaxed);
         self.report_error();
         (self.pending.start_due_attempts(), search)
     }
@@ -224,11 +277,11 @@ impl Purger<'_> {
         collection.set_error(Task::Takedowns, self.pending.get_error());
     }
 
-    /// For attempts that could not begin, as in an outage. That time does not count toward [`REDACTION_TIMEOUT`].
+    /// For attempts that could not begin, as in an outage. The count toward [`MAX_REDACTION_FAILURE_COUNT`] starts again.
     fn end_attempts(&self, ids: &[ObjectId], outcome: Outcome) {
         for id in ids {
             if let Some(object) = self.pending.objects.lock().get_mut(id) {
-                object.redaction_failed_at = None;
+                object.redaction_failure_count = 0;
             }
             self.pending.end_attempt(*id, outcome.clone());
         }
@@ -301,7 +354,7 @@ impl Purger<'_> {
                     continue;
                 };
                 let is_due = delay.has_ended(time, bucket.get_summary().epoch_time)
-                    || pending.has_redaction_timed_out(id);
+                    || pending.get_redaction_failure_count(id) > MAX_REDACTION_FAILURE_COUNT;
                 let blobs = list_taken_down_members(&object, &state);
                 if has_only_taken_down_members(&object, &state)
                     || is_due && !state.is_collection_suspended()
@@ -339,11 +392,19 @@ impl Purger<'_> {
         let (id, _permit) = (object.name.id, self.pack_permits.acquire().await);
         let state = self.replicator.get_applied_state();
         let bucket = self.replicator.get_owned_bucket(&state).await?;
-        let result = bucket.redact_members(object, blobs.clone()).await;
+        let erases_damage =
+            self.pending.get_redaction_failure_count(id) >= MAX_REDACTION_FAILURE_COUNT;
+        let result = (bucket.redact_members(object, blobs.clone(), erases_damage)).await;
         if let (Err(_), Some(object)) = (&result, self.pending.objects.lock().get_mut(&id)) {
-            object.redaction_failed_at.get_or_insert_with(Instant::now);
+            object.redaction_failure_count += 1;
         }
-        result?;
+        if result? {
+            let time = Instant::now() + self.replicator.0.config.audit_interval;
+            self.pending.rechecks.lock().insert(id, time);
+        } else {
+            // A bucket that is briefly absent answers with 404 too.
+            self.replicator.check_marker(&state).await?;
+        }
         Ok(Outcome::Purged(blobs))
     }
 }
@@ -362,7 +423,7 @@ pub(in crate::bucket) async fn purge_periodically(replicator: Replicator) {
         pack_permits: Semaphore::new(PACK_CONCURRENCY),
     };
     loop {
-        purger.pending.objects.lock().clear();
+        purger.pending.clear();
         purger.report_error();
         let selections = futures::stream::unfold(Search::default(), |search| async move {
             Some(purger.select_due_objects(search).await)
