@@ -11,9 +11,9 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
 pub fn check_input(input: &[u8]) {
     if let Ok(rules) = Rules::parse(&String::from_utf8_lossy(input)) {
         let has_rule = |path| {
-            rules
-                .find_rule([192, 0, 2, 7].into(), b"bot", path, &[])
-                .is_some()
+            !rules
+                .find_rules([192, 0, 2, 7].into(), b"bot", path, &[])
+                .is_empty()
         };
         assert!(!has_rule(b"/iso") || has_rule(b"/iso/a"));
     }

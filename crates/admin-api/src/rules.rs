@@ -47,8 +47,8 @@ enum ActionName {
     Limit,
 }
 
-/// The clients that share one allowance, narrowest first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Deserialize)]
+/// The clients that share one allowance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Scope {
     /// An IPv4 address, or an IPv6 /64.
@@ -87,24 +87,6 @@ pub enum Action {
     Allow,
     Deny,
     Limit(Limit),
-}
-
-impl Action {
-    /// Two limits can each be stricter than the other in some respect.
-    fn is_stricter_than(self, other: Self) -> bool {
-        let is_lower = |own: Option<u64>, other: Option<u64>| {
-            own.unwrap_or(u64::MAX) < other.unwrap_or(u64::MAX)
-        };
-        match (self, other) {
-            (Self::Allow, _) | (_, Self::Deny) => false,
-            (Self::Deny, _) | (_, Self::Allow) => true,
-            (Self::Limit(own), Self::Limit(other)) => {
-                is_lower(own.bytes_per_second, other.bytes_per_second)
-                    || is_lower(own.bytes_per_day, other.bytes_per_day)
-                    || own.scope > other.scope
-            }
-        }
-    }
 }
 
 /// A condition of `None` holds for every request.
@@ -161,24 +143,26 @@ impl Rules {
         self.0.len()
     }
 
-    /// Returns the rule that decides for the normalized catalog path `path`: the first whose conditions
-    /// all hold. A stricter rule with `paths` that decides for one of `symlink_steps` applies instead.
+    /// Returns the rules that apply to the normalized catalog path `path`, each once: the first whose
+    /// conditions all hold, and the same for each of `symlink_steps` if that rule has `paths`.
     #[inline]
-    pub fn find_rule(
+    pub fn find_rules(
         &self,
         client: IpAddr,
         user_agent: &[u8],
         path: &[u8],
         symlink_steps: &[Vec<u8>],
-    ) -> Option<&Rule> {
-        let own_rule = self.find_first_rule(client, user_agent, path);
-        (symlink_steps.iter())
-            .filter_map(|step| self.find_first_rule(client, user_agent, step))
-            .filter(|rule| rule.paths.is_some())
-            .fold(own_rule, |chosen, rule| {
-                let action = chosen.map_or(Action::Allow, |chosen| chosen.action);
-                (rule.action.is_stricter_than(action).then_some(rule)).or(chosen)
-            })
+    ) -> Vec<&Rule> {
+        let mut rules = Vec::from_iter(self.find_first_rule(client, user_agent, path));
+        for step in symlink_steps {
+            if let Some(rule) = self.find_first_rule(client, user_agent, step)
+                && rule.paths.is_some()
+                && rules.iter().all(|other| other.name != rule.name)
+            {
+                rules.push(rule);
+            }
+        }
+        rules
     }
 
     #[inline]
@@ -302,6 +286,10 @@ fn parse_path(text: &str) -> anyhow::Result<String> {
 mod tests {
     use super::*;
 
+    fn join_names(rules: &[&Rule]) -> String {
+        Vec::from_iter(rules.iter().map(|rule| &*rule.name)).join(" ")
+    }
+
     #[test]
     fn first_rule_whose_conditions_all_hold_applies() {
         let text = "\u{feff}[[rule]]\r\nname = 'office'\r\naction = 'allow'\r\nnetworks = ['192.0.2.0/24']
@@ -315,13 +303,13 @@ mod tests {
             ("192.0.3.7", "Bot/1", "/isolinux", "rest"),
             ("192.0.3.7", "curl", "/iso/", "rest"),
         ] {
-            let rule = rules.find_rule(
+            let found = rules.find_rules(
                 client.parse().unwrap(),
                 agent.as_bytes(),
                 path.as_bytes(),
                 &[],
             );
-            assert_eq!(&*rule.unwrap().name, expected, "{client} {agent} {path}");
+            assert_eq!(join_names(&found), expected, "{client} {agent} {path}");
         }
     }
 
@@ -362,7 +350,7 @@ mod tests {
     }
 
     #[test]
-    fn symlink_takes_the_strictest_rule_of_its_steps_and_no_exemption() {
+    fn symlink_adds_the_rules_of_its_steps_that_have_paths() {
         let rules = Rules::parse(
             r#"rule = [
                 { name = "readme", action = "allow", paths = ["/secret/README"] },
@@ -374,20 +362,28 @@ mod tests {
             ]"#,
         )
         .unwrap();
-        for (path, steps, expected_name) in [
-            ("/public/a", ["/public/a", "/secret/a"], "secret"),
-            ("/public/a", ["/images/a", "/secret/a"], "secret"),
-            ("/public/a", ["/public/a", "/images/a"], "images"),
-            ("/public/a", ["/public/a", "/secret/README"], "public"),
+        for (path, steps, expected_names) in [
+            ("/public/a", ["/public/a", "/secret/a"], "public secret"),
+            (
+                "/public/a",
+                ["/images/a", "/secret/a"],
+                "public images secret",
+            ),
+            ("/public/a", ["/public/a", "/images/a"], "public images"),
+            (
+                "/public/a",
+                ["/public/a", "/secret/README"],
+                "public readme",
+            ),
             ("/public/a", ["/public/a", "/pool/a"], "public"),
-            ("/secret/a", ["/secret/a", "/images/a"], "secret"),
-            ("/images/a", ["/images/a", "/secret/a"], "secret"),
-            ("/images/a", ["/images/a", "/wide/a"], "images"),
-            ("/wide/a", ["/wide/a", "/images/a"], "images"),
+            ("/secret/a", ["/secret/a", "/images/a"], "secret images"),
+            ("/images/a", ["/images/a", "/secret/a"], "images secret"),
+            ("/images/a", ["/images/a", "/wide/a"], "images wide"),
+            ("/wide/a", ["/wide/a", "/images/a"], "wide images"),
         ] {
             let steps = steps.map(Vec::from);
-            let rule = rules.find_rule([127, 0, 0, 1].into(), b"", path.as_bytes(), &steps);
-            assert_eq!(&*rule.unwrap().name, expected_name, "{path} by {steps:?}");
+            let found = rules.find_rules([127, 0, 0, 1].into(), b"", path.as_bytes(), &steps);
+            assert_eq!(join_names(&found), expected_names, "{path} by {steps:?}");
         }
     }
 }

@@ -3,15 +3,18 @@
 B880: an `allow` for a file below a symlink precedes a `deny` of that symlink. Got: 403, where release 0.5.0 serves it.
 X881: a rule denies a file below `stable`, and `latest -> stable`. Got: 200 below /latest.
 X882: a quota for /iso precedes a wider limit that also has `paths`. Got: no quota through a symlink to an image.
---control publishes directories instead of symlinks (B880), or requests the path that the rule names.
+X930: a symlink's own path has a quota and its target a rate, or the reverse. Got: only the target's limit.
+--control publishes no symlinks (B880, X930), or requests the path that the rule names.
 """
+
+import time
 
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, create_content, write_files
 from regressions.support.commands import run_checked
-from regressions.support.http_client import get_response_status
+from regressions.support.http_client import get_response, get_response_status
 from regressions.support.waiting import wait_until
 
 
@@ -71,3 +74,39 @@ def test_symlink_evades_earlier_limit(deployed_cluster):
     is_used_up = wait_until(lambda: get_response_status(cluster, "/debian/iso/a.iso") == 403, 10)
     require_condition(is_used_up, "the quota does not apply")
     assert get_response_status(cluster, "/debian/iso/a.iso" if IS_CONTROL else "/debian/latest.iso") == 403
+
+
+@pytest.mark.bug("X930")
+def test_target_rate_replaces_own_quota(deployed_cluster):
+    cluster, files = deployed_cluster, {"debian/pool/a.iso": create_content(1, 2 * MIB), "debian/iso/README": b"a"}
+    publish_site(
+        cluster,
+        files | {"debian/iso/a.iso": files["debian/pool/a.iso"]} if IS_CONTROL else files,
+        {} if IS_CONTROL else {"debian/iso/a.iso": "../pool/a.iso"},
+        [
+            '{ name = "images", action = "limit", paths = ["/debian/iso"], bytes_per_day = "1 MB" }',
+            '{ name = "archive", action = "limit", paths = ["/debian"], bytes_per_second = "100 MB" }',
+        ],
+    )
+    require_condition(get_response_status(cluster, "/debian/iso/a.iso") == 200, "the first download is refused")
+    assert wait_until(lambda: get_response_status(cluster, "/debian/iso/a.iso") == 403, 10), "the quota does not apply"
+    assert get_response_status(cluster, "/debian/pool/a.iso") == 200
+
+
+@pytest.mark.bug("X930")
+def test_target_quota_replaces_own_rate(deployed_cluster):
+    cluster, files = deployed_cluster, {"debian/pool/a.iso": create_content(1, 4_000_000), "debian/iso/README": b"a"}
+    publish_site(
+        cluster,
+        files | {"debian/iso/a.iso": files["debian/pool/a.iso"]} if IS_CONTROL else files,
+        {} if IS_CONTROL else {"debian/iso/a.iso": "../pool/a.iso"},
+        [
+            '{ name = "images", action = "limit", paths = ["/debian/iso"], bytes_per_second = "1 MB" }',
+            '{ name = "archive", action = "limit", paths = ["/debian"], bytes_per_day = "1 TB" }',
+        ],
+    )
+    start_time = time.monotonic()
+    status, _, body = get_response(cluster, "/debian/iso/a.iso")
+    duration = time.monotonic() - start_time
+    assert (status, body) == (200, files["debian/pool/a.iso"])
+    assert duration > 2, f"4 MB took {duration:.1f} s at a rate of 1 MB/s"

@@ -87,8 +87,8 @@ pub(super) struct OriginBody {
     source: Source,
     is_loading: bool,
     permit: Option<BodyPermit>,
-    /// Present if a rule limits the rate, which [`Source::Splices`] requires.
-    pub pacer: Option<Box<Allowance>>,
+    /// One for each rule that limits the rate. [`Source::Splices`] requires one.
+    pub pacers: Box<[Allowance]>,
     /// The passthrough budget or the client's rate is used up. The next tick tries again.
     pub is_waiting_for_budget: bool,
     /// The connection closes after this body.
@@ -124,7 +124,7 @@ impl OriginBody {
             source,
             is_loading: false,
             permit,
-            pacer: None,
+            pacers: Box::default(),
             is_waiting_for_budget: false,
             is_last: false,
         }
@@ -205,7 +205,7 @@ impl Established {
     ) -> Transition {
         let allowance =
             (body.permit.as_mut()).map_or(u64::MAX, |permit| permit.get_allowance(context.now));
-        let allowance = (body.pacer.as_ref()).map_or(allowance, |pacer| {
+        let allowance = (body.pacers.iter()).fold(allowance, |allowance, pacer| {
             allowance.min(pacer.get_slice_length(context.now))
         });
         let slice_length = (context.peer.share.get_max_fill_length() as u64)
@@ -237,9 +237,10 @@ impl Established {
         } else {
             body.is_loading = true;
         }
-        if let (Some(pacer), paced_length @ 1..) = (&mut body.pacer, length as u64 + spliced_length)
-        {
-            pacer.record_slice(paced_length, context.now);
+        if let paced_length @ 1.. = length as u64 + spliced_length {
+            for pacer in &mut body.pacers {
+                pacer.record_slice(paced_length, context.now);
+            }
         }
         if !body.is_ready(&self.transport) {
             // A slow client must not keep content in memory after the cache has evicted it.

@@ -86,7 +86,7 @@ pub(super) struct OpenResponse {
     granted_length: Option<u64>,
     /// The sent bytes that the statistics include.
     counted_length: u64,
-    allowance: Option<Box<Allowance>>,
+    allowances: Box<[Allowance]>,
     /// `None` without logs and statistics.
     record: Option<ResponseRecord>,
 }
@@ -249,11 +249,11 @@ impl Established {
         if let Some(record) = &record {
             environment.log.append_start(record, &peer.identity.name);
         }
-        if let Some(allowance) = &mut content.allowance {
+        for allowance in &mut content.allowances {
             allowance.reserve_body(content.granted_length.unwrap_or(body_length), context.now);
         }
         Some(OpenResponse {
-            allowance: content.allowance,
+            allowances: content.allowances,
             body_start: 0,
             end: u64::MAX,
             body_length,
@@ -390,10 +390,10 @@ impl Established {
         );
         response.count_usage(end.sent_bytes, 1, context);
         // Another origin may send the rest of the body, and charges nothing for it.
-        if let Some(allowance) = &response.allowance
-            && !matches!(outcome, None | Some(Outcome::LinkLost))
-        {
-            allowance.refund_unsent(end.sent_bytes, context.now);
+        if !matches!(outcome, None | Some(Outcome::LinkLost)) {
+            for allowance in &response.allowances {
+                allowance.refund_unsent(end.sent_bytes, context.now);
+            }
         }
         if let Some(record) = &response.record {
             (context.environment.log).append_end(record, &context.peer.identity.name, &end);

@@ -600,8 +600,11 @@ impl Established {
         }
         let content = &mut self.outcomes.next_content;
         // A refusal has replaced the content.
-        content.allowance.take_if(|_| !response.status.is_success());
-        let pacer = (content.allowance.clone()).filter(|allowance| allowance.is_paced());
+        if !response.status.is_success() {
+            content.allowances = Box::default();
+        }
+        let pacers = (content.allowances.iter()).filter(|allowance| allowance.is_paced());
+        let pacers = Box::from_iter(pacers.cloned());
         let open_response = self.record_start(request, &response, context);
         (self.progressed_at, self.deferred_since) = (context.now, None);
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
@@ -626,7 +629,7 @@ impl Established {
                 .prioritize_output(&mut context.environment.handle);
         }
         let origin_body = match (body, self.transport.get_stream()) {
-            (Body::Blob(blob, parts), Some(stream)) if pacer.is_some() => {
+            (Body::Blob(blob, parts), Some(stream)) if !pacers.is_empty() => {
                 let pin = context.environment.store.pin(blob);
                 Some(OriginBody::from_splices(stream, pin, parts))
             }
@@ -650,7 +653,7 @@ impl Established {
             (Body::None | Body::Text(_), _) => None,
         };
         if let Some(mut body) = origin_body {
-            (body.is_last, body.pacer) = (!request.keep_alive, pacer);
+            (body.is_last, body.pacers) = (!request.keep_alive, pacers);
             self.phase = Phase::Sending(Box::new(body));
             return;
         }

@@ -36,7 +36,7 @@ impl RuleCache {
 }
 
 impl Established {
-    /// Replaces `response` if a rule refuses it. Also sets the allowance that the next response counts
+    /// Replaces `response` if a rule refuses it. Also sets the allowances that the next response counts
     /// against.
     #[inline]
     pub(super) fn apply_rules(
@@ -49,52 +49,64 @@ impl Established {
         context.environment.rule_cache.update_rules(state);
         let (environment, content) = (&*context.environment, &mut self.outcomes.next_content);
         let user_agent = request.user_agent.unwrap_or_default();
-        let Some(rule) = (environment.rule_cache.rules).find_rule(
+        let rules = (environment.rule_cache.rules).find_rules(
             self.client_address,
             user_agent,
             &content.path,
             &response.symlink_steps,
-        ) else {
-            return;
-        };
+        );
         // A refused probe would take its edge out of DNS.
-        if (request.probe_token).is_some_and(|token| environment.evidence.is_probe_token(token)) {
+        if rules.is_empty()
+            || (request.probe_token).is_some_and(|token| environment.evidence.is_probe_token(token))
+        {
             return;
         }
-        let (limit, body_length) = match (rule.action, &response.body) {
-            (Action::Deny, _) => {
-                *response = create_refusal(
-                    rule,
-                    StatusCode::FORBIDDEN,
-                    "denied",
-                    "The site denies this request.",
-                );
-                return;
-            }
-            (Action::Allow, _) | (_, Body::None | Body::Text(_)) => return,
+        if let Some(rule) = rules.iter().find(|rule| rule.action == Action::Deny) {
+            let reason = "The site denies this request.";
+            *response = create_refusal(rule, StatusCode::FORBIDDEN, "denied", reason);
+            return;
+        }
+        let body_length = match &response.body {
+            Body::None | Body::Text(_) => return,
             _ if request.method == "HEAD" => return,
-            (Action::Limit(limit), Body::Listing(_)) => (limit, None),
-            (Action::Limit(limit), body @ Body::Blob(..)) => (limit, Some(body.get_length())),
+            Body::Listing(_) => None,
+            body @ Body::Blob(..) => Some(body.get_length()),
         };
-        let client = LimitedClient {
-            rule: &rule.name,
-            limit,
-            edge: &context.peer.identity.name,
-            address: self.client_address,
-        };
-        let usage = &environment.client_controls.usage;
-        match Allowance::new(usage, client, body_length, context.now) {
-            Ok(allowance) => content.allowance = Some(Box::new(allowance)),
-            // After a 429, clients would wait for `Retry-After`, which can be a day away.
-            Err(Excess::Quota) => {
-                let reason = "The daily quota is used up until 00:00 UTC.";
-                *response = create_refusal(rule, StatusCode::FORBIDDEN, "quota", reason);
+        let (usage, mut allowances) = (&environment.client_controls.usage, Vec::new());
+        for rule in rules {
+            let Action::Limit(limit) = rule.action else {
+                continue;
+            };
+            let client = LimitedClient {
+                rule: &rule.name,
+                limit,
+                edge: &context.peer.identity.name,
+                address: self.client_address,
+            };
+            match Allowance::new(usage, client, body_length, context.now) {
+                Ok(allowance) => allowances.push(allowance),
+                Err(excess) => {
+                    *response = create_excess_refusal(rule, excess);
+                    return;
+                }
             }
-            Err(Excess::Rate { retry_seconds }) => {
-                let reason = "Too many downloads share this client's rate limit.";
-                *response = create_refusal(rule, StatusCode::TOO_MANY_REQUESTS, "rate", reason);
-                response.add_field("Retry-After", &[retry_seconds.to_string().as_bytes()]);
-            }
+        }
+        content.allowances = allowances.into();
+    }
+}
+
+fn create_excess_refusal(rule: &Rule, excess: Excess) -> Response {
+    match excess {
+        // After a 429, clients would wait for `Retry-After`, which can be a day away.
+        Excess::Quota => {
+            let reason = "The daily quota is used up until 00:00 UTC.";
+            create_refusal(rule, StatusCode::FORBIDDEN, "quota", reason)
+        }
+        Excess::Rate { retry_seconds } => {
+            let reason = "Too many downloads share this client's rate limit.";
+            let mut response = create_refusal(rule, StatusCode::TOO_MANY_REQUESTS, "rate", reason);
+            response.add_field("Retry-After", &[retry_seconds.to_string().as_bytes()]);
+            response
         }
     }
 }

@@ -33,8 +33,8 @@ pub(crate) struct RequestedContent {
     pub archive_length: usize,
     /// The length of the content that a manifest stands for.
     pub granted_length: Option<u64>,
-    /// Present if a rule limits the client.
-    pub allowance: Option<Box<Allowance>>,
+    /// One for each rule that limits the client.
+    pub allowances: Box<[Allowance]>,
 }
 
 impl RequestedContent {
@@ -56,7 +56,7 @@ impl RequestedContent {
 
     /// Whether the body must be sent in slices, at the client's rate.
     pub fn is_paced(&self) -> bool {
-        (self.allowance.as_deref()).is_some_and(Allowance::is_paced)
+        self.allowances.iter().any(Allowance::is_paced)
     }
 }
 
