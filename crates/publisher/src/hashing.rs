@@ -108,12 +108,6 @@ impl CacheKeys {
     }
 }
 
-/// Linux updates a mapped file's times only at the first write to a clean page. So the pages must be
-/// clean before the file is read, or a later write would leave its version unchanged.
-fn clean_pages(file: &SourceFile) -> bool {
-    file.read_unchanged(File::sync_data).is_ok()
-}
-
 fn read_cache(path: &Path) -> Option<Vec<CacheRecord>> {
     let (mut file, mut checksum) = (File::open(path).ok()?, [0; 32]);
     let count = file.metadata().ok()?.len() as usize / size_of::<CacheRecord>();
@@ -209,7 +203,7 @@ impl Hasher {
                     let needs_clean_pages =
                         self.cache.is_some() && keys.file_systems.has_change_time(version);
                     let is_stable = version.status_changed[0] <= newest_stable_time
-                        && (!needs_clean_pages || clean_pages(&file));
+                        && (!needs_clean_pages || keys.file_systems.clean_pages(&file));
                     let hashes = compute_hashes(&file, self.computes_sha256, &progress)?;
                     Ok((hashes, is_stable))
                 }))

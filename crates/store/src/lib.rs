@@ -32,7 +32,7 @@ pub use damaged_directory::{move_damaged_entries, restore_repaired_blobs};
 pub use format_version::check_format_version;
 pub use lease::{LEASE_DURATION, SavedLease};
 pub use ownership::create_private_directory;
-pub use page_cache::has_uncached_page;
+pub use page_cache::{has_uncached_page, write_dirty_pages};
 pub use partial_blob::PartialBlob;
 pub use pin::BlobPin;
 pub use proof::{GROUP_SIZE, Proof, VerifyError, align_to_groups};

@@ -1,9 +1,23 @@
-//! Asks the kernel's page cache what it holds, without starting a read.
+//! System calls on the kernel's page cache that start no read.
 
-use std::{fs::File, ops::Range, os::fd::AsRawFd};
+use std::{fs::File, io, ops::Range, os::fd::AsRawFd};
 
 /// The same on all architectures but Alpha and MIPS. Needs Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
+
+/// Like [`File::sync_data`], but it neither commits the journal nor flushes the disk's cache, so it makes nothing
+/// durable and costs nothing for a clean file. It does not reach the file below an overlay.
+#[allow(unsafe_code)]
+pub fn write_dirty_pages(file: &File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
 
 /// Returns true if some page of `range` is neither cached nor being read. Returns false where the kernel
 /// does not tell.
