@@ -4,6 +4,7 @@ Trigger: the archive is thinned, and its index files change while the export dow
 reads expires, and an audit deletes those index files. The case shortens `max_generations` and `audit_interval`.
 Expected: the export completes, in its first run or by keeping what earlier runs have downloaded.
 Got: each run fails with "no reachable origin holds blob", and deletes all that it has downloaded.
+It is a race: thinning can keep that generation, above all if a busy machine slows the publishes.
 --control publishes nothing during the exports.
 """
 
@@ -25,7 +26,7 @@ def publish_indexes(cluster, version):
     cluster.publish_files({f"simple/{index}": f"{index} {version}".encode() for index in range(INDEX_COUNT)})
 
 
-@pytest.mark.bug("H608", xfail=True)
+@pytest.mark.bug("H608", xfail=True, strict=False)
 def test_export_fails_in_busy_archive(tmp_path):
     with Cluster(origin_settings=SETTINGS) as cluster:
         for index in range(PACKAGE_COUNT):

@@ -51,7 +51,8 @@ def test_busy_archive_starves_large_expiry():
         for archive, names in removals.items():
             for name in names:
                 (source / archive / name).unlink()
-            result = publish_list(archive, "--remove-from", names, "--delete-after", f"{DELAY}s")
+            options = [f"--delete-after={DELAY}s", f"--max-delete={len(names)}"]
+            result = publish_list(archive, "--remove-from", names, *options)
             require_condition(result.returncode == 0, result.output)
 
         def list_served_paths():
