@@ -43,7 +43,7 @@ The scan became slower: it waits for each batch's hashes and count of copies bef
 Release 0.5.0 took rsync's output as fact. It is none: an interrupted rsync makes changes that it never prints (W600), a log file omits modes (W601), an old list
 deletes what is back (L606), and every list is relative to the source, which a rollback or a restore has left (W618). Each earlier repair had added a special case.
 
-Now `--itemized-from` means a full publish with `--delete`, and the list only saves the scan if three things are proved:
+Now `--itemized-from` with marks means a full publish with `--delete`, and the list only saves the scan if three things are proved:
 
 | Claim | Evidence |
 |---|---|
@@ -60,7 +60,7 @@ The record has the publish's base generation as well as its number: a rollback c
 | Adding the difference between the recorded generation and the current one to the list | It is empty after another host's publish and a rollback to that generation |
 | A flag in the catalog, set by a rollback | It needs a new format, and says nothing of a restore or of a lost list |
 | Refusing a doubtful list | The job keeps it, so it would stop until an operator came |
-| Deleting only listed paths in the full comparison | The files that a rollback has brought back would stay for good. The price is that a job deletes what another directory has published in the same archive, as a full publish does. It warns of each such path |
+| Deleting only listed paths in the full comparison of a job with marks | A deletion whose line a power loss has taken would stay for good. A job without marks does that, because it never declared that its directory has the whole archive ([L900](bugs/l900-unmarked-list-deletes-unlisted-paths.md)) |
 | A full comparison for `--files-from` | The list may be all that its user allows to be published ([W761](bugs/w761-plain-list-does-not-repeat-lost-lists.md)) |
 | A full comparison whenever a list deletes three files, for the guard | Nearly every update of a mirror does |
 
@@ -77,4 +77,3 @@ A wrong guess: B231's check that the directory equals the site in all unlisted p
 | rsync's list without marks | 0.05 to 0.06 | 0.10 to 0.15 | 0.05 to 0.14 | 0.55 to 0.93 |
 | `--files-from` and `--remove-from` | 0.05 to 0.06 | 0.04 to 0.05 | 0.06 to 0.07 | 0.05 to 0.10 |
 | No list | 0.12 to 0.15 | 0.10 to 0.11 | 0.61 to 0.95 | 0.59 to 1.08 |
-| The import (one run), which now syncs each file ([W609](bugs/w609-hash-cache-hides-change.md)) | 0.25 | 0.57 | 2.5 | 6.0 |

@@ -319,6 +319,8 @@ pub struct LaterGenerations {
     pub has_lost_history: bool,
     /// Without this, `generations` can have gaps.
     pub is_start_retained: bool,
+    /// The numbers that each loss of data has skipped. The site continues from the one before each range.
+    pub lost_generations: Vec<std::ops::Range<u64>>,
 }
 
 /// Hashes a directory's direct children, given in name order.

@@ -10,10 +10,10 @@ use splitkey_admin_api::publishing::{
     GetProvenances,
 };
 use splitkey_catalog::state::{
-    CatalogPath, Change, FormatVersion, GenerationArchives, sanitize_description,
+    CatalogPath, Change, FormatVersion, GenerationArchives, LastPublish, sanitize_description,
 };
 
-use super::{Planner, PublishError, Result, Scanner};
+use super::{Planner, PublishError, Result, Scanner, planner::PathEntry};
 
 /// Returns the description of a publish of the canonical path or URL `root`. Later commands recognize the source by
 /// it, so it is the same in every release.
@@ -35,8 +35,8 @@ impl ForeignArchives {
     }
 }
 
-/// By prefix, the prefix of the last publish. It has the root only if that has been published.
-pub(super) struct Archives(BTreeMap<CatalogPath, Option<CatalogPath>>);
+/// By prefix, the last publish. It has the root only if that has been published.
+pub(super) struct Archives(BTreeMap<CatalogPath, Option<LastPublish>>);
 
 impl Archives {
     pub fn iter_within(&self, prefix: &CatalogPath) -> impl Iterator<Item = &CatalogPath> {
@@ -56,8 +56,11 @@ impl Archives {
 
     /// Tells whether the last publish of `archive` was made below `prefix`, and so by another job.
     pub fn is_published_below(&self, archive: &CatalogPath, prefix: &CatalogPath) -> bool {
-        (self.0.get(archive).and_then(Option::as_ref))
-            .is_some_and(|published| !published.contains(prefix))
+        (self.get_last_publish(archive)).is_some_and(|own| !own.prefix.contains(prefix))
+    }
+
+    fn get_last_publish(&self, archive: &CatalogPath) -> Option<&LastPublish> {
+        self.0.get(archive)?.as_ref()
     }
 
     /// Adds those of `earlier` that have ended.
@@ -80,32 +83,39 @@ impl Planner<'_> {
             // An origin of release 0.4.0 knows no last publishes.
             Err(error) if error.is_unknown_route() => {
                 let prefixes = self.session.call(GetArchives {}).await?.into_iter();
+                let create_publish = |prefix| LastPublish {
+                    time: 0,
+                    author: String::new(),
+                    prefix,
+                };
                 prefixes
-                    .map(|prefix| (prefix.clone(), Some(prefix)))
+                    .map(|prefix| (prefix.clone(), Some(create_publish(prefix))))
                     .collect()
             }
             result => (result?.into_iter())
                 .filter(|(prefix, last_publish)| !prefix.is_root() || last_publish.is_some())
-                .map(|(prefix, last_publish)| (prefix, last_publish.map(|publish| publish.prefix)))
                 .collect(),
         };
         Ok(Archives(archives))
     }
 
-    /// Returns those of the archives with one of `paths` that another job publishes. Its source is then another
+    /// Returns those of the archives with one of `omitted` that another job publishes. Its source is then another
     /// directory, whereas one publish of a part of this source leaves the archive to this job.
-    pub(super) async fn find_foreign_archives<'a>(
+    pub(super) async fn find_foreign_archives(
         self,
         archives: &Archives,
         scanner: &Scanner<'_>,
-        paths: impl Iterator<Item = &'a CatalogPath>,
+        omitted: &[&PathEntry],
     ) -> Result<ForeignArchives> {
         let is_nested = |archive: &CatalogPath| archive != scanner.prefix;
         if !archives.iter_within(scanner.prefix).any(is_nested) {
             return Ok(ForeignArchives::default());
         }
-        let innermost =
-            BTreeSet::from_iter(paths.filter_map(|path| archives.find_containing(path)));
+        let innermost = BTreeSet::from_iter(
+            omitted
+                .iter()
+                .filter_map(|(path, _)| archives.find_containing(path)),
+        );
         let candidates = (innermost.into_iter())
             .flat_map(|archive| scanner.iter_parents(archive).chain([archive.clone()]))
             .filter(|path| !path.contains(scanner.prefix) && archives.0.contains_key(path));
@@ -116,6 +126,20 @@ impl Planner<'_> {
             });
         if !undecided.is_empty() {
             let (generations, _) = self.session.call(GetHistory {}).await?;
+            let author = self.session.client.credentials().identity().name;
+            let is_from_other_host = |archive: &CatalogPath| {
+                let last_publish = archives
+                    .get_last_publish(archive)
+                    .filter(|own| own.prefix == *archive);
+                last_publish.is_some_and(|last_publish| {
+                    last_publish.author != *author
+                        && (omitted.iter()).any(|(path, entry)| {
+                            entry.expiry.is_none()
+                                && archives.find_containing(path) == Some(archive)
+                                && scanner.has_lacked_since(path, last_publish.time)
+                        })
+                })
+            };
             foreign.extend(undecided.into_iter().filter(|archive| {
                 let own_root = scanner.get_local_paths().get_disk_path(archive);
                 let [own, suffix] = [
@@ -124,8 +148,13 @@ impl Planner<'_> {
                 ]
                 .map(|text| sanitize_description(&text));
                 let mut descriptions = generations.iter().map(|summary| &summary.description);
-                (descriptions.rfind(|text| text.starts_with("publish ") && text.ends_with(&suffix)))
-                    .is_some_and(|text| *text != own)
+                match descriptions
+                    .rfind(|text| text.starts_with("publish ") && text.ends_with(&suffix))
+                {
+                    Some(text) => *text != own || is_from_other_host(archive),
+                    // Removals and expiries can push that publish out of the history.
+                    None => archives.is_published_below(archive, scanner.prefix),
+                }
             }));
         }
         Ok(ForeignArchives(foreign))

@@ -127,6 +127,11 @@ impl Baseline {
         Ok(None)
     }
 
+    /// That of the current attempt.
+    pub fn get_cluster(&self) -> Option<ClusterIdentity> {
+        Some(self.next?.cluster)
+    }
+
     /// Call it after the commit.
     pub fn save(&self, commit_number: u64) {
         let Some(record) = self.next else {

@@ -17,7 +17,7 @@ pub struct ChangeList {
     pub(super) written: BTreeSet<CatalogPath>,
     pub(super) removed: BTreeSet<CatalogPath>,
     /// Like `written`, but the source may lack them.
-    implied: BTreeSet<CatalogPath>,
+    pub(super) implied: BTreeSet<CatalogPath>,
     /// For each directory, the names that are in `written` or `implied`, or lead to one of their paths.
     names: BTreeMap<CatalogPath, BTreeSet<Box<[u8]>>>,
 }

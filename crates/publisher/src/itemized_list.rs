@@ -44,6 +44,8 @@ pub struct ItemizedList {
     pub(super) updated_files: BTreeSet<CatalogPath>,
     /// The first reason why rsync may have changed a path that `changes` lacks.
     pub(super) doubt: Option<String>,
+    /// A job that writes them declares that the directory has every path of its archive.
+    pub(super) has_marks: bool,
 }
 
 /// Removes the ` -> TARGET` of a symlink or the ` => TARGET` of a hard link.
@@ -114,6 +116,7 @@ impl ItemizedList {
         if let Some(line) = unknown_line.filter(|_| !has_known_line && marks.is_empty()) {
             bail!("{line}; run rsync with --itemize-changes and --no-motd, and without --progress");
         }
+        list.has_marks = !marks.is_empty();
         if marks != [BEGIN_MARK, END_MARK] {
             list.add_doubt(describe_missing_marks);
         }

@@ -28,6 +28,8 @@ mod hashing;
 mod hold;
 mod immutability;
 mod itemized_list;
+mod list_log;
+mod listed_deletions;
 mod listed_paths;
 mod local_paths;
 mod mount_points;
@@ -46,6 +48,7 @@ mod symlinks;
 mod takedown;
 mod tree_update;
 mod uncompared;
+mod undone_lists;
 mod upload;
 
 use std::{
@@ -64,6 +67,7 @@ pub use exclude::PatternSet;
 pub use hashing::Hasher;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub use itemized_list::ItemizedList;
+pub use listed_deletions::ListedDeletions;
 pub use mount_points::MountPoints;
 pub use plan::{Deletion, Plan};
 pub use planner::Planner;

@@ -10,10 +10,11 @@ use splitkey_catalog::state::{CatalogPath, Change, Content, Entry, PathExpiry};
 use splitkey_store::BlobRef;
 
 use super::{
-    Comparison, Planner, PublishError, Result, Scanner,
+    Comparison, ListedDeletions, Planner, PublishError, Result, Scanner,
     deletion_limit::{DeletionCheck, DeletionLimit, FileTotals, RemainingDirectory},
     format_unix_time,
     hashing::collect_attributes,
+    listed_deletions::report_unlisted_paths,
     omitted_paths::{OmittedPaths, check_foreign_archives, check_replaceable, classify_omitted},
     planner::PathEntry,
     skipped::report_paths,
@@ -127,6 +128,7 @@ impl Planner<'_> {
         comparison: &Comparison,
         scanner: &Scanner<'_>,
         deletion: Deletion,
+        listed_deletions: Option<&ListedDeletions>,
         limit: &DeletionLimit,
     ) -> Result<Plan> {
         let Self {
@@ -232,17 +234,22 @@ impl Planner<'_> {
         }
         let archives = self.list_archives().await?;
         let mut removed = self.add_descendants(replaced_directories).await?;
-        let paths = omitted.iter().chain(&removed).map(|(path, _)| path);
-        let foreign = (self.find_foreign_archives(&archives, scanner, paths)).await?;
+        let entries = Vec::from_iter(omitted.iter().chain(&removed));
+        let foreign = (self.find_foreign_archives(&archives, scanner, &entries)).await?;
         let OmittedPaths {
-            absent,
+            mut absent,
             confidential,
             exempt,
-            kept_paths,
+            mut kept_paths,
             kept_expiries,
             private_paths,
             spared_archives,
         } = classify_omitted(omitted, directories, scanner, deletion, &archives, &foreign);
+        let unlisted = match listed_deletions {
+            Some(listed) => listed.split_unlisted(self, &mut absent).await?,
+            None => Vec::new(),
+        };
+        kept_paths.extend(report_unlisted_paths(&unlisted));
         if !kept_expiries.is_empty() {
             let clock = session.read_clock().await?;
             report_paths(kept_expiries.keys(), |path| {
@@ -278,8 +285,11 @@ impl Planner<'_> {
                 .map_err(PublishError::Local)?;
         }
         removed.extend(confidential);
+        // A source that may be the wrong directory must pass the tests of a full publish.
+        let counts_unlisted = listed_deletions.is_some_and(|listed| listed.lacks_written_path);
         // Paths that have an expiry time were withdrawn by an earlier publish.
         let (withdrawn, mut explained): (Vec<_>, Vec<_>) = (absent.iter())
+            .chain(unlisted.iter().filter(|_| counts_unlisted))
             .filter(|(_, entry)| entry.expiry.is_none() || deletion == Deletion::Immediate)
             .chain(&removed)
             .partition(|(_, entry)| entry.expiry.is_none());
@@ -292,7 +302,7 @@ impl Planner<'_> {
             added,
             limit,
         };
-        if scanner.change_list.is_some() {
+        if scanner.change_list.is_some() || !(counts_unlisted || unlisted.is_empty()) {
             let deleted = (absent.iter().chain(&removed).chain(&exempt)).map(|(path, _)| path);
             let affected: HashSet<_> = (withdrawn.iter())
                 .filter_map(|(path, _)| archives.find_containing(path))

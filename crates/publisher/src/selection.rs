@@ -10,13 +10,17 @@ use std::{
     sync::Arc,
 };
 
-use splitkey_admin_api::publishing::{GenerationKind, HistoryStart, Scope, get_unix_time};
-use splitkey_catalog::state::{CatalogPath, Change, Rejection};
+use splitkey_admin_api::publishing::{HistoryStart, get_unix_time};
+use splitkey_catalog::state::{CatalogPath, Change};
 
 use super::{
-    BucketSource, ChangeList, ItemizedList, Plan, Planner, PublishError, Result,
-    archives::describe_publish, baseline::Baseline, listed_paths::describe_absent_file,
-    local_paths::LocalPaths, skipped::report_paths,
+    BucketSource, ChangeList, ItemizedList, ListedDeletions, Plan, Planner, PublishError, Result,
+    archives::describe_publish,
+    baseline::Baseline,
+    list_log::{ListLog, ListedPaths},
+    listed_paths::describe_absent_file,
+    local_paths::LocalPaths,
+    skipped::report_paths,
 };
 
 /// The inode number, and for a file its size and modification time.
@@ -31,6 +35,10 @@ pub struct Lists {
     removed_versions: BTreeMap<CatalogPath, PathVersion>,
     start_time: u64,
     is_retry: bool,
+    /// That of the current attempt. An origin of release 0.5.0 does not name its cluster.
+    log: Option<ListLog>,
+    /// What `log` gets after the commit.
+    listed_paths: ListedPaths,
 }
 
 /// What one attempt compares.
@@ -40,6 +48,8 @@ pub struct Selection {
     pub change_list: Option<ChangeList>,
     /// Has the paths of `--remove-from`, and those that other lists exempt from it.
     pub removals: ChangeList,
+    /// If set, the comparison of the whole source deletes no other paths.
+    pub listed_deletions: Option<ListedDeletions>,
 }
 
 fn read_version(source: &LocalPaths, path: &CatalogPath) -> Option<PathVersion> {
@@ -78,6 +88,8 @@ impl Lists {
             bucket,
             start_time: get_unix_time(),
             is_retry: false,
+            log: None,
+            listed_paths: ListedPaths::default(),
         }
     }
 
@@ -91,15 +103,21 @@ impl Lists {
         let mut removals = self.plain.clone();
         let Some((itemized, baseline)) = &mut self.itemized else {
             let mut list = removals.clone();
-            if !list.written.is_empty() {
-                planner.add_reverted_paths(&mut list, root).await?;
-            }
+            let start = HistoryStart::LastPublish(describe_publish(root, prefix));
+            let later = (planner.list_later_generations(prefix, start).await?).unwrap_or_default();
+            self.log = (later.cluster).map(|cluster| ListLog::new(cluster, prefix, root));
+            (planner.add_undone_paths(&mut list, &later, self.log.as_ref())).await?;
             if self.bucket.is_none() {
                 planner.add_hard_links(&mut list, source).await?;
             }
+            self.listed_paths = ListedPaths {
+                written: Vec::from_iter(list.written.union(&list.implied).cloned()),
+                removed: Vec::from_iter(list.removed.iter().cloned()),
+            };
             return Ok(Selection {
                 change_list: Some(list),
                 removals,
+                listed_deletions: None,
             });
         };
         (itemized.changes.written.iter())
@@ -108,6 +126,16 @@ impl Lists {
         list.removed
             .extend(itemized.changes.removed.iter().cloned());
         let site_doubt = baseline.find_doubt(planner, source).await?;
+        self.log = (baseline.get_cluster().filter(|_| !itemized.has_marks))
+            .map(|cluster| ListLog::new(cluster, prefix, root));
+        self.listed_paths.removed = Vec::from_iter(list.removed.iter().cloned());
+        let listed_deletions = (!itemized.has_marks).then(|| ListedDeletions {
+            list: list.clone(),
+            log: self.log.clone(),
+            lacks_written_path: self.bucket.is_none()
+                && (list.written.iter())
+                    .any(|path| !list.is_removed(path) && source.lacks_path(path)),
+        });
         let doubt = (itemized.doubt.clone().or(site_doubt)).or_else(|| match self.bucket {
             Some(_) => Some("rsync has not written the bucket".into()),
             None => find_source_doubt(itemized, &self.plain, &list, source),
@@ -123,6 +151,7 @@ impl Lists {
         Ok(Selection {
             change_list: doubt.is_none().then_some(list),
             removals,
+            listed_deletions,
         })
     }
 
@@ -151,15 +180,20 @@ impl Lists {
         self.plain.removed.retain(|path| !outdated.contains(path));
     }
 
-    /// Names what a comparison of the whole source deletes beyond the lists.
-    pub fn report_unlisted_deletions(&self, plan: &Plan) {
+    /// Call it for each attempt. It names what a comparison of the whole source deletes beyond the lists.
+    pub fn record_deletions(&mut self, plan: &Plan, is_partial: bool) {
         let removed = plan.changes.iter().filter_map(|change| match change {
             Change::Remove(path) => Some(path),
             _ => None,
         });
         let paths = removed.chain(plan.expiring.iter().map(|(path, _)| path));
+        let removed = &mut self.listed_paths.removed;
+        removed.extend(paths.clone().cloned());
+        removed.sort_unstable();
+        removed.dedup();
         let unlisted = paths.filter(|path| {
-            !self.plain.is_removed(path)
+            !is_partial
+                && !self.plain.is_removed(path)
                 && (self.itemized.iter()).all(|(list, _)| !list.changes.is_removed(path))
         });
         report_paths(unlisted, |path| {
@@ -167,8 +201,33 @@ impl Lists {
         });
     }
 
-    pub fn record_commit(&self, commit_number: u64) {
-        if let Some((_, baseline)) = &self.itemized {
+    /// Names the files that a comparison of the whole source writes beyond the lists.
+    pub fn report_unlisted_writes(&self, plan: &Plan) {
+        let files = plan.changes.iter().filter_map(|change| match change {
+            Change::PutFile(path, ..) => Some(path),
+            _ => None,
+        });
+        let unlisted = files.filter(|path| {
+            !self.plain.written.contains(*path)
+                && (self.itemized.iter()).all(|(list, _)| !list.changes.written.contains(*path))
+        });
+        report_paths(unlisted, |path| {
+            format!("{path} is in no list, but a full publish writes it, and so does this one")
+        });
+    }
+
+    pub fn record_commit(self, commit_number: u64) {
+        let paths = self.listed_paths;
+        if let Some(log) = self.log
+            && (!paths.written.is_empty() || !paths.removed.is_empty())
+            && let Err(error) = log.append_record(commit_number, paths)
+        {
+            print_diagnostic!(
+                "warning: this list will not be repeated after a restore: cannot record it: {error:#}"
+            );
+        }
+        // After a list without marks, the site can have more paths than the source.
+        if let Some((_, baseline)) = self.itemized.filter(|(list, _)| list.has_marks) {
             baseline.save(commit_number);
         }
     }
@@ -219,71 +278,5 @@ impl Planner<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Adds the paths that a rollback has taken from the site since the last publish of `root`, if a hold has been
-    /// released since. Only that says that the source is repaired: otherwise any list would undo the rollback.
-    async fn add_reverted_paths(self, list: &mut ChangeList, root: &Path) -> Result<()> {
-        let prefix = &list.prefix.clone();
-        let start = HistoryStart::LastPublish(describe_publish(root, prefix));
-        let later = (self.list_later_generations(prefix, start).await?).unwrap_or_default();
-        let list_numbers = |kind| {
-            let generations = later.generations.iter().filter(|own| own.kind == kind);
-            BTreeSet::from_iter(generations.map(|own| own.number))
-        };
-        let last_release = list_numbers(GenerationKind::Release)
-            .pop_last()
-            .unwrap_or_default();
-        let rollbacks = list_numbers(GenerationKind::Rollback);
-        let mut is_incomplete = later.has_lost_history || rollbacks.last() > Some(&last_release);
-        for &rollback in rollbacks.range(..last_release) {
-            match self.list_reverted_paths(rollback, prefix).await {
-                Ok(paths) if paths.is_empty() => {}
-                Ok(paths) => {
-                    let count = paths.len();
-                    print_diagnostic!(
-                        "also comparing the {count} paths that generation {rollback} has rolled back"
-                    );
-                    (paths.into_iter()).for_each(|path| list.insert_implied_path(path));
-                }
-                Err(PublishError::Rejected(Rejection::GenerationNotRetained(number)))
-                    if number <= rollback =>
-                {
-                    is_incomplete = true
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        if is_incomplete {
-            print_diagnostic!(
-                "warning: a restore or a rollback may have undone earlier lists at {prefix}; a publish \
-                 without a list repeats them"
-            );
-        }
-        Ok(())
-    }
-
-    /// Returns the paths that the generation `rollback` has replaced or withdrawn, and no later one has written.
-    async fn list_reverted_paths(
-        self,
-        rollback: u64,
-        prefix: &CatalogPath,
-    ) -> Result<Vec<CatalogPath>> {
-        let (session, scope) = (self.session, Scope::ChangedSince(rollback));
-        let earlier = (session.list_entries(rollback - 1, prefix.clone(), scope)).await?;
-        let paths = Vec::from_iter(
-            (earlier.into_iter())
-                .filter_map(|(path, entry)| entry?.expiry.is_none().then_some(path)),
-        );
-        let (reverted, current) = tokio::try_join!(
-            session.get_entries(rollback, &paths),
-            session.get_entries(self.generation, &paths)
-        )?;
-        let paths = paths.into_iter().zip(reverted.into_iter().zip(current));
-        Ok(Vec::from_iter(paths.filter_map(
-            |(path, (reverted, current))| {
-                (current.is_none() || current == reverted).then_some(path)
-            },
-        )))
     }
 }

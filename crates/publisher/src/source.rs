@@ -10,7 +10,7 @@ use std::{
         fd::{AsFd, OwnedFd},
         unix::{
             ffi::{OsStrExt, OsStringExt},
-            fs::FileExt,
+            fs::{FileExt, MetadataExt},
         },
     },
     path::{Path, PathBuf},
@@ -362,6 +362,19 @@ impl Scanner<'_> {
     /// A bucket has none.
     pub(super) fn has_local_path(&self, path: &CatalogPath) -> bool {
         matches!(self.tree, SourceTree::Directory(_)) && !self.get_local_paths().lacks_path(path)
+    }
+
+    /// Tells whether the directory lacks `path`, which no pattern matches, and its nearest parent is unchanged since
+    /// before the Unix time `time`. A publish at that time has then not found `path` here.
+    pub(super) fn has_lacked_since(&self, path: &CatalogPath, time: u64) -> bool {
+        let source = self.get_local_paths();
+        matches!(self.tree, SourceTree::Directory(_))
+            && source.lacks_path(path)
+            && self.classify_name(path, false).is_none()
+            && (self.iter_parents(path)).all(|parent| self.classify_name(&parent, true).is_none())
+            && (self.iter_parents(path))
+                .find_map(|parent| source.read_metadata(&parent).ok())
+                .is_some_and(|metadata| metadata.ctime() < time as i64)
     }
 
     /// Tells whether the source has a directory with any entry at `path`, even if the scan skips it.

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from regressions.support.case import log_line, require_condition
+from regressions.support.case import IS_CONTROL, log_line, require_condition
 from regressions.support.cluster import BINARY, MIB, Cluster, get_release_binary, start_command, write_files
 from regressions.support.commands import get_generation, restore_site, run_checked
 from regressions.support.disks import get_blob_path
@@ -109,9 +109,9 @@ def test_older_removal_list_keeps_republished_file(cluster, tmp_path):
     assert (get_response(cluster, "/a.deb")[2], get_response_status(cluster, "/b.deb")) == (b"repaired", 404), output
 
 
-@pytest.mark.bug("W761", xfail=True)
+@pytest.mark.bug("W761")
 def test_plain_list_after_restore_repeats_lost_lists(cluster, tmp_path):
-    """A restore loses the paths of earlier `--files-from` lists, and the next one only warns."""
+    """A restore loses the paths of earlier `--files-from` lists, and the next one only warned."""
     source, list_path = tmp_path / "source", tmp_path / "list"
     for name in ("first", "lost", "last"):
         if name == "lost":
@@ -123,3 +123,73 @@ def test_plain_list_after_restore_repeats_lost_lists(cluster, tmp_path):
         result = run_checked(cluster, "publish", source, "--files-from", list_path)
     require_condition("may have undone earlier lists" in result.output, result.output)
     assert fetch_when_available(cluster, "/lost")[0] == 200
+
+
+@pytest.mark.bug("W761", "--scope")
+def test_plain_list_after_restore_repeats_only_lost_writes(deployed_cluster, tmp_path):
+    cluster, source, list_path = deployed_cluster, tmp_path / "source", tmp_path / "list"
+
+    def publish_list(option, *names):
+        list_path.write_text("\n".join(names))
+        log_line(run_checked(cluster, "publish", source, "--prefix=/p", option, list_path).output)
+
+    write_files(source, dict.fromkeys(["index", "removed", "old", "unlisted"], b"1"))
+    publish_list("--files-from", "index", "removed", "old")
+    run_checked(cluster, "remove", "/p/removed")
+    run_checked(cluster, "backup", tmp_path / "backup")
+    lost_files = dict.fromkeys(["index", "pool/lost", "withdrawn", "deleted", "replaced"], b"22")
+    write_files(source, lost_files)
+    publish_list("--files-from", *lost_files)
+    publish_list("--remove-from", "withdrawn")
+    (source / "deleted").unlink()
+    restore_site(cluster, tmp_path / "backup")
+    cluster.publish_files({"replaced": b"by another job"}, "--prefix=/p")
+    publish_list("--remove-from", "old")
+    bodies = [fetch_when_available(cluster, f"/p/{name}")[2] for name in ("index", "pool/lost", "replaced")]
+    assert bodies == [b"22", b"22", b"by another job"]
+    run_checked(cluster, "remove", "/p/pool/lost")
+    publish_list("--files-from", "index")
+    for name in ("removed", "old", "unlisted", "withdrawn", "deleted", "pool/lost"):
+        assert get_response_status(cluster, f"/p/{name}") == 404, name
+
+
+@pytest.mark.bug("W903")
+def test_removal_list_after_released_rollback_keeps_the_repair(deployed_cluster, tmp_path):
+    """The first list after the release only removes, and no later one repeats the rolled-back paths or warns.
+
+    --control leaves that list out.
+    """
+    cluster, source, list_path = deployed_cluster, tmp_path / "source", tmp_path / "list"
+
+    def publish_list(option, *names):
+        list_path.write_text("\n".join(names))
+        log_line(run_checked(cluster, "publish", source, "--prefix=/p", option, list_path).output)
+
+    write_files(source, dict.fromkeys(["index", "old", "pool/good"], b"1"))
+    publish_list("--files-from", "index", "old")
+    generation = get_generation(cluster)
+    publish_list("--files-from", "pool/good")
+    run_checked(cluster, "rollback", generation, "--prefix=/p", "--hold")
+    run_checked(cluster, "hold", "--release", "/p")
+    if not IS_CONTROL:
+        publish_list("--remove-from", "old")
+    write_files(source, {"index": b"pool/good"})
+    publish_list("--files-from", "index")
+    assert get_response_status(cluster, "/p/pool/good") == 200
+
+
+@pytest.mark.bug("W907", xfail=True)
+def test_plain_list_after_rollback_without_hold(deployed_cluster, tmp_path):
+    """The next list publishes an index that names a rolled-back file, and only warns. --control uses a hold."""
+    cluster, source, list_path = deployed_cluster, tmp_path / "source", tmp_path / "list"
+    for name in ("first", "reverted", "index"):
+        if name == "reverted":
+            generation = get_generation(cluster)
+        elif name == "index":
+            run_checked(cluster, "rollback", generation, "--prefix=/p", *["--hold"] * IS_CONTROL)
+            if IS_CONTROL:
+                run_checked(cluster, "hold", "--release", "/p")
+        write_files(source, {name: b"reverted"})
+        list_path.write_text(name)
+        run_checked(cluster, "publish", source, "--prefix=/p", "--files-from", list_path)
+    assert get_response_status(cluster, "/p/reverted") == 200

@@ -74,7 +74,11 @@ class Scenario:
         self.proxy.cut_count = 0
         self.counts["interrupted"] += process.returncode != 0
         if fault == "power loss":
-            synced_list = previous_list + b"# begin\n" * ("--unmarked" not in ARGUMENTS)
+            synced_list = previous_list + b"# begin\n"
+            if "--unmarked" in ARGUMENTS:
+                # That job deletes only listed paths, so a lost deletion is the case W906.
+                lines = self.job.list_path.read_bytes()[len(previous_list) :].splitlines(keepends=True)
+                synced_list = previous_list + b"".join(line for line in lines if line.startswith(b"*deleting"))
             self.job.list_path.write_bytes(synced_list + bytes(self.generator.choice([0, 100])))
 
     def inject_fault(self, fault):

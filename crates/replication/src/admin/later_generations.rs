@@ -43,6 +43,7 @@ fn list_later_generations(state: &CatalogState, request: &GetLaterGenerations) -
         start,
     } = request;
     let cluster = state.get_cluster_identity().copied();
+    let lost_generations = state.list_lost_generations();
     let owner = state.find_archive(prefix.as_bytes());
     let is_relevant = |archive: &Option<CatalogPath>| match archive {
         Some(archive) => archive.overlaps(prefix),
@@ -74,6 +75,7 @@ fn list_later_generations(state: &CatalogState, request: &GetLaterGenerations) -
     let Some(start) = start else {
         return LaterGenerations {
             cluster,
+            lost_generations,
             ..LaterGenerations::default()
         };
     };
@@ -97,6 +99,7 @@ fn list_later_generations(state: &CatalogState, request: &GetLaterGenerations) -
     LaterGenerations {
         cluster,
         generations: generations.collect(),
+        lost_generations,
         has_lost_history: state.precedes_history_loss(start),
         is_start_retained: (state.get_tree_for_paths(start, prefixes, ReadDepth::OwnArchive))
             .is_ok(),

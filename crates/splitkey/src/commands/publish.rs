@@ -85,7 +85,7 @@ struct ListOptions {
     /// Remove the paths in this file, and read no others than those of --files-from
     #[arg(long, value_name = "FILE")]
     remove_from: Option<PathBuf>,
-    /// Like --delete, but read only the paths in this output of `rsync --itemize-changes` if it is known to be complete
+    /// Publish the changes in this output of `rsync --itemize-changes`, and compare all paths unless it is known to be complete
     #[arg(long, value_name = "FILE")]
     itemized_from: Option<PathBuf>,
 }
@@ -220,6 +220,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         let Selection {
             change_list,
             removals,
+            listed_deletions,
         } = match &mut lists {
             Some(lists) => lists.select_paths(planner, &root).await?,
             None => Selection::default(),
@@ -272,12 +273,23 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
                  everything below {prefix}; use `splitkey remove` if that is intended"
             )));
         }
-        let mut plan = (planner.plan_publish(&comparison, &scanner, deletion, &limit)).await?;
+        let mut plan = planner
+            .plan_publish(
+                &comparison,
+                &scanner,
+                deletion,
+                listed_deletions.as_ref(),
+                &limit,
+            )
+            .await?;
         if let Some(mapper) = &symlink_mapper {
             mapper.report_aliased_targets(prefix, &plan.changes);
         }
-        if let Some(lists) = lists.as_ref().filter(|_| !is_partial) {
-            lists.report_unlisted_deletions(&plan);
+        if let Some(lists) = &mut lists {
+            lists.record_deletions(&plan, is_partial);
+            if !is_partial {
+                lists.report_unlisted_writes(&plan);
+            }
         }
         // --max-delete confirms that a mount is gone.
         if arguments.max_delete.is_none() {
@@ -295,7 +307,9 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         Ok(plan)
     };
     if let Some(number) = run_publication(&session, &arguments.commit, request, build_plan).await? {
-        lists.iter().for_each(|lists| lists.record_commit(number));
+        if let Some(lists) = lists {
+            lists.record_commit(number);
+        }
         // After a list, only --max-delete shows that the site has dropped a lost mount's files.
         let has_deleted = !is_partial || arguments.max_delete.is_some();
         mount_points.save_paths(deletion != Deletion::Never && has_deleted);

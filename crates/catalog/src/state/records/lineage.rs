@@ -1,6 +1,10 @@
 //! Tells one history of generations from another: a different site's, or one that was lost.
 
-use std::{cmp::Ordering, ops::ControlFlow, sync::Arc};
+use std::{
+    cmp::Ordering,
+    ops::{ControlFlow, Range},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +61,13 @@ impl CatalogState {
     /// Tells whether `number` was given before the latest loss of history, even if no commit has followed that.
     pub fn precedes_history_loss(&self, number: u64) -> bool {
         number < self.site.min_date * MAX_GENERATIONS_PER_SECOND
+    }
+
+    /// Returns the numbers that lost histories can have used, even if no commit has followed the latest loss.
+    pub fn list_lost_generations(&self) -> Vec<Range<u64>> {
+        let pending = self.generation + 1..self.site.min_date * MAX_GENERATIONS_PER_SECOND;
+        let ranges = (self.records.skipped_generations.iter().cloned()).chain([pending]);
+        Vec::from_iter(ranges.filter(|range| !range.is_empty()))
     }
 
     /// Returns the nonce of the site's first commit in catalog format 4, which a restored site keeps.

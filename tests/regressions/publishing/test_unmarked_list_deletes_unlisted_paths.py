@@ -1,0 +1,113 @@
+"""PUB-29, ARC-1: after the upgrade, the rsync job of release 0.5.0 deletes paths that no line of its list names.
+
+Trigger: another directory has published files in the job's archive. With --pruned, the operator has instead deleted
+published packages from the directory to free its disk, and rsync excludes them.
+Expected: they stay, as in release 0.5.0. Got: exit code 0, and 404 after the `--delete-after` period.
+--control runs the job of release 0.5.0 with its own binary.
+"""
+
+import pytest
+
+from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line, require_condition
+from regressions.support.cluster import BINARY, get_release_binary, write_files
+from regressions.support.commands import get_generation, restore_site, run_checked
+from regressions.support.http_client import fetch_when_available, get_response_status
+from regressions.support.rsync_job import RsyncJob
+
+
+def run_job(job, *rsync_options):
+    exit_code, output = job.run(rsync_options=["--delete", *rsync_options], publish_options=[])
+    log_line(output)
+    assert exit_code == 0, output
+    return output
+
+
+@pytest.mark.bug("L900")
+@pytest.mark.bug("L900", "--pruned")
+def test_unmarked_list_deletes_unlisted_paths(deployed_cluster, tmp_path):
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, {f"pool/{index}.deb": b"%d" % index for index in range(20)} | {"index": b"1", "old": b"old"})
+    cluster.program = get_release_binary("SPLITKEY_0_5")
+    run_job(job)
+    if "--pruned" in ARGUMENTS:
+        kept_path = "/debian/pool/1.deb"
+        (job.source / "pool/1.deb").unlink()
+    else:
+        kept_path = "/debian/pool/local.deb"
+        cluster.publish_files({"pool/local.deb": b"local"}, "--prefix=/debian")
+    if not IS_CONTROL:
+        cluster.program = BINARY
+    (tmp_path / "old").unlink()
+    for content in (b"22", b"333"):
+        write_files(tmp_path, {"index": content})
+        run_job(job, "--exclude=/pool/1.deb")
+        assert [get_response_status(cluster, path) for path in (kept_path, "/debian/old")] == [200, 404]
+
+
+@pytest.mark.bug("L900", "--rollback")
+@pytest.mark.bug("L900", "--restore")
+def test_unmarked_list_repeats_only_its_own_deletions(deployed_cluster, tmp_path):
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, {"index": b"1", "old/package": b"old", "adopted": b"upstream"})
+    run_job(job)
+    cluster.publish_files({"local": b"local"}, "--prefix=/debian")
+    (tmp_path / "adopted").unlink()
+    run_job(job)
+    cluster.publish_files({"adopted": b"local"}, "--prefix=/debian")
+    assert "/debian/adopted" in run_job(job)
+    generation = get_generation(cluster)
+    run_checked(cluster, "backup", cluster.directory / "backup")
+    (tmp_path / "old/package").unlink()
+    (tmp_path / "old").rmdir()
+    run_job(job)
+    if "--restore" in ARGUMENTS:
+        restore_site(cluster, cluster.directory / "backup")
+    else:
+        run_checked(cluster, "rollback", generation, "--prefix=/debian")
+    assert fetch_when_available(cluster, "/debian/old/package")[0] == 200
+    run_job(job)
+    paths = ["local", "adopted", "old/package", "old/"]
+    assert [get_response_status(cluster, f"/debian/{path}") for path in paths] == [200, 200, 404, 404]
+
+
+@pytest.mark.bug("L900", "--guard")
+def test_unlisted_paths_remain_for_the_deletion_guard(deployed_cluster, tmp_path):
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, dict.fromkeys(["index", "old-1", "old-2", "old-3"], b"1"))
+    run_job(job)
+    cluster.publish_files({f"local/{index}": b"local" for index in range(200)}, "--prefix=/debian")
+    for path in tmp_path.glob("old-*"):
+        path.unlink()
+    run_job(job)
+    assert [get_response_status(cluster, f"/debian/{path}") for path in ("local/0", "old-1")] == [200, 404]
+
+
+@pytest.mark.bug("W905", xfail=True)
+def test_unmarked_list_writes_unlisted_paths(deployed_cluster, tmp_path):
+    """The job publishes a file that rsync excludes, and undoes a `remove` and another directory's file."""
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, dict.fromkeys(["index", "README", "removed"], b"upstream"))
+    cluster.program = get_release_binary("SPLITKEY_0_5")
+    run_job(job)
+    write_files(job.source, {"notes": b"local"})
+    cluster.publish_files({"README": b"local"}, "--prefix=/debian")
+    run_checked(cluster, "remove", "/debian/removed")
+    if not IS_CONTROL:
+        cluster.program = BINARY
+    run_job(job, "--exclude=/notes")
+    statuses = [get_response_status(cluster, f"/debian/{name}") for name in ("notes", "removed")]
+    assert (statuses, fetch_when_available(cluster, "/debian/README")[2]) == ([404, 404], b"local")
+
+
+@pytest.mark.bug("W906", xfail=True)
+def test_unmarked_list_loses_deletion_in_power_loss(deployed_cluster, tmp_path):
+    """A power loss has taken the `*deleting` line from the list, so the path stays. --control has the marks."""
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=IS_CONTROL)
+    write_files(tmp_path, dict.fromkeys(["index", "old"], b"1"))
+    run_job(job)
+    require_condition(get_response_status(cluster, "/debian/old") == 200, "the first run has published nothing")
+    for directory in (tmp_path, job.source):
+        (directory / "old").unlink()
+    job.list_path.write_text("# begin\n" * IS_CONTROL)
+    run_job(job)
+    assert get_response_status(cluster, "/debian/old") == 404
