@@ -99,8 +99,8 @@ fn data_directories_of_the_first_release_open_whole() -> Result<()> {
             .exists()
     };
     assert_eq!(
-        [1, 2, 3, 4, 5, 6, 7].map(has_marker),
-        [false, false, false, false, false, false, true]
+        [1, 2, 3, 4, 5, 6, 7, 8].map(has_marker),
+        [false, false, false, false, false, false, false, true]
     );
     cluster.origins[0].restart()?;
     assert!(run_admin("history")?.contains(" admin "));
