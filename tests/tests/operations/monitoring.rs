@@ -15,6 +15,11 @@ const IMAGE_SIZE: u64 = 8 << 20;
 fn status_and_its_page_show_traffic_and_failures() -> Result<()> {
     let cluster = Cluster::start_with(ClusterOptions::new(3, 2).with_regions(2))?;
     cluster.publish_seeded_file("/image", 1, IMAGE_SIZE)?;
+    // Rates count from an origin's first sample of an edge's counter.
+    wait_until("the origins have sampled both edges", || {
+        (cluster.read_metrics())
+            .is_ok_and(|metrics| metrics.sum(r#"splitkey_origin_edges{state="up"}"#) == 6.0)
+    })?;
     for mode in [Mode::Sha1, Mode::Sha256, Mode::Sha256, Mode::Tls13] {
         assert_eq!(cluster.connect(0, mode)?.get("/image", &[])?.status, 200);
     }
