@@ -438,16 +438,33 @@ fn backup_of_the_third_release_restores_whole() -> Result<()> {
 const FOURTH_FIXTURE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.4.0.tar.gz");
 
+/// Written by `create-data-0.5.0`. It has the fourth fixture's site, and a block and a rule.
+const FIFTH_FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/data-0.5.0.tar.gz");
+
 #[test]
 fn data_directories_of_the_fourth_release_open_whole() -> Result<()> {
     let cluster = Cluster::start_from_archive(ClusterOptions::new(3, 1), FOURTH_FIXTURE_PATH)?;
+    assert_archive_fixture_is_whole(&cluster, 6)
+}
+
+#[test]
+fn data_directories_of_the_fifth_release_open_whole() -> Result<()> {
+    let cluster = Cluster::start_from_archive(ClusterOptions::new(3, 1), FIFTH_FIXTURE_PATH)?;
+    assert_archive_fixture_is_whole(&cluster, 5)?;
+    let blocks = cluster.create_admin_command("blocks").run_checked()?;
+    assert_contains(&blocks, &["192.0.2.0/24"]);
+    assert_eq!(cluster.get(0, "/denied")?.status, 403);
+    Ok(())
+}
+
+fn assert_archive_fixture_is_whole(cluster: &Cluster, generation_count: usize) -> Result<()> {
     let run_admin = |arguments: &str| cluster.create_admin_command(arguments).run_checked();
     let read_file = |name: &str| fs::read_to_string(cluster.state_directory.join(name));
     let marker = cluster.origins[0]
         .data_directory
         .join("catalog/FORMAT-splitkey-catalog-8");
     wait_until("the format is raised", || marker.exists())?;
-    assert_fixture_content_is_served(&cluster)?;
+    assert_fixture_content_is_served(cluster)?;
     let mut client = cluster.connect(0, Mode::Sha256)?;
     for line in read_file("validators")?.lines() {
         let fields = Vec::from_iter(line.split('\t'));
@@ -459,7 +476,7 @@ fn data_directories_of_the_fourth_release_open_whole() -> Result<()> {
         }
     }
     let generations = read_file("generations")?;
-    assert_eq!(generations.lines().count(), 6);
+    assert_eq!(generations.lines().count(), generation_count);
     for (generation, prefix) in generations.lines().filter_map(|line| line.split_once(' ')) {
         let listing = run_admin(&format!("ls -R {prefix} --generation {generation}"))?;
         let lines = listing
