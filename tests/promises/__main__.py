@@ -16,7 +16,7 @@ parser.add_argument(
     choices=["faults", "edges-first", "origins-first", "direct-upgrades", "change-lists", "archives", "controls"],
 )
 parser.add_argument("--output-directory", type=Path, required=True)
-parser.add_argument("--releases", type=Path, required=True, help="directory with splitkey-0.1.0 to splitkey-0.4.0")
+parser.add_argument("--releases", type=Path, required=True, help="directory with splitkey-0.1.0 to splitkey-0.5.0")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--faults", type=int, default=20)
 parser.add_argument("--steps", type=int, default=200, help="of change-lists and archives")
@@ -24,7 +24,7 @@ parser.add_argument("--bucket", action="store_true")
 parser.add_argument("--regions", action="store_true")
 parser.add_argument("--restored", action="store_true", help="restore the site before the faults")
 options = parser.parse_args()
-releases = [options.releases.resolve() / f"splitkey-0.{minor_version}.0" for minor_version in range(1, 5)]
+releases = [options.releases.resolve() / f"splitkey-0.{minor_version}.0" for minor_version in range(1, 6)]
 history = History(options.output_directory)
 
 
@@ -34,13 +34,13 @@ def run_scenario(server: S3Server) -> None:
 
     match options.scenario:
         case "direct-upgrades":
-            for minor_version, binary in enumerate(releases[:3], 1):
+            for minor_version, binary in enumerate(releases, 1):
                 with create_site(binary=binary) as site:
                     upgrades.check_direct_upgrade(site, history, minor_version)
         case "edges-first" | "origins-first":
-            with create_site(binary=releases[3], origin_settings=upgrades.ORIGIN_SETTINGS) as site:
+            with create_site(binary=releases[-1], origin_settings=upgrades.ORIGIN_SETTINGS) as site:
                 upgrades.check_rolling_upgrade(
-                    site, history, options.seed, releases[3], options.scenario == "edges-first"
+                    site, history, options.seed, releases[-1], options.scenario == "edges-first"
                 )
         case "faults":
             with create_site(origin_settings=faults.ORIGIN_SETTINGS) as site:

@@ -163,9 +163,9 @@ def finish_downloads(history: History, step: str, downloads: list[SlowDownload])
 
 
 def check_rolling_upgrade(site: Site, history: History, seed: int, previous_binary: Path, edges_first: bool) -> None:
-    """`site` runs `previous_binary`, which is release 0.4.0. Unless `edges_first`, one edge keeps it until the end."""
-    image, backup = create_content("image", 40 * MIB), site.directory / "backup-0.4.0"
-    write_static_archive(site, 4)
+    """`site` runs `previous_binary`, which is release 0.5.0. Unless `edges_first`, one edge keeps it until the end."""
+    image, backup = create_content("image", 40 * MIB), site.directory / "backup-0.5.0"
+    write_static_archive(site, 5)
     generations = list_static_generations(site)
     expected = describe_static_archive(site, generations)
     check_values = lambda step: compare_values(history, step, expected, describe_static_archive(site, generations))
@@ -184,7 +184,7 @@ def check_rolling_upgrade(site: Site, history: History, seed: int, previous_bina
         time.sleep(4)
         finish_downloads(history, "upgrade", downloads)
         check_values("upgrade")
-        check_static_protections(site, history, "upgrade", 4)
+        check_static_protections(site, history, "upgrade", 5)
         prefixes = {archive["prefix"] for archive in site.read_json("archives")["archives"]}
         history.check_condition({"/a", "/a/inner", "/b", "/static"} <= prefixes, "upgrade", f"archives: {prefixes}")
 
@@ -213,4 +213,4 @@ def check_rolling_upgrade(site: Site, history: History, seed: int, previous_bina
     site.run_checked("backup", backup.with_name("backup-continued"))
     for directory in (backup, backup.with_name("backup-continued")):
         check_restore(site, history, directory, generations, expected)
-        check_static_protections(site, history, directory.name, 4)
+        check_static_protections(site, history, directory.name, 5)

@@ -69,7 +69,7 @@ class Workload:
         self.threads[-1].start()
 
     def enable_new_features(self) -> None:
-        """Starts to use what release 0.4.0 lacks, and takedowns."""
+        """Starts to use change lists, controls, exports and takedowns."""
         for publisher in self.publishers:
             publisher.programs = [None]
             publisher.enable_change_lists()

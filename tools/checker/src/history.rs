@@ -38,7 +38,7 @@ pub enum Event {
     },
     /// The first publish made this directory immutable. It ends with a slash.
     ImmutablePrefix(String),
-    /// Some origins run release 0.4.0 during this history.
+    /// Some origins run release 0.5.0 during this history.
     PreviousRelease,
     /// A publish that would give an immutable path other content.
     ForbiddenWrite(Write),

@@ -44,7 +44,7 @@ enum Arguments {
         /// Time under load, unless SIGTERM ends it earlier. All faults must end within it
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
-        /// Some origins run release 0.4.0, so accept its responses too
+        /// Some origins run release 0.5.0, so accept its responses too
         #[arg(long)]
         previous_release: bool,
     },

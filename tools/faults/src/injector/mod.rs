@@ -58,7 +58,7 @@ pub struct InjectorOptions {
     /// Add the faults of a slow edge
     #[arg(long)]
     pub slow_edges: bool,
-    /// Start the nodes with this build of release 0.4.0. A restart upgrades a node other than origin-0
+    /// Start the nodes with this build of release 0.5.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]
     pub previous_binary: Option<PathBuf>,
