@@ -54,6 +54,7 @@ SQLite maps the index of its write-ahead log from a file, so a disk error was SI
 Each process then has its own index, which takes three rules:
 
 - The writer makes no checkpoint while another process holds the directory's lock. The database is then unchanged and the log only grows, so the other's index stays a consistent snapshot.
+  It makes one when that process has exited (L942).
 - It zeroes the header of a mapped index after each such commit. Deleting that file was our first idea, but a process of 0.5.0 that resumes after a failed upgrade still has it mapped.
 - If the log has changed without this process, the index is built again. A count of commits that has gone back marks the store as damaged.
 

@@ -500,6 +500,22 @@ impl Database {
         }
     }
 
+    /// Like [`Self::empty_log`], also before this process's first write. Returns false while another process
+    /// reads the log.
+    pub fn empty_inherited_log(&self) -> bool {
+        let mut writer = self.lock_writer();
+        if matches!(self.has_other_reader(), Ok(true)) {
+            return false;
+        }
+        self.discard_outdated_index(&mut writer);
+        if !writer.is_closed && writer.log_version.is_some_and(|(length, _)| length > 0) {
+            writer.connection = (writer.connection.take()).or_else(|| self.open_writer().ok());
+            drop(writer);
+            self.empty_log();
+        }
+        true
+    }
+
     pub fn record_collection(&self) -> io::Result<()> {
         self.run_transaction(&mut self.lock_writer(), |connection| {
             (connection.execute("UPDATE counts SET live_pages = pages", [])).map(|_| [0, 0])

@@ -121,6 +121,12 @@ impl PageStore {
         self.database.as_ref().map(Database::close_writer);
     }
 
+    /// Moves the pages that were saved beside another process from SQLite's log into the database, because
+    /// damage to the log loses every later commit. Returns false while such a process runs. Blocks.
+    pub fn empty_inherited_log(&self) -> bool {
+        (self.database.as_ref()).is_none_or(Database::empty_inherited_log)
+    }
+
     pub fn get_statistics(&self) -> StoreStatistics {
         StoreStatistics {
             cached_size: self.cache.size.load(Relaxed) as u64,

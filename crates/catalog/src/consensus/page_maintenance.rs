@@ -98,6 +98,14 @@ impl Node {
         let store = self.storage.state.pages.get_current().store;
         // A damaged store shows at its first read.
         let _ = run_until_stopped(store, PageStore::preload_indexes).await;
+        // A replaced process defers both this and collections until it has drained.
+        loop {
+            let store = self.storage.state.pages.get_current().store;
+            if run_blocking(move || store.empty_inherited_log()).await {
+                break;
+            }
+            wait_for_tick(CHECK_INTERVAL).await;
+        }
         let mut states = self.storage.state.subscribe_applied();
         loop {
             let store = self.storage.state.pages.get_current().store;
