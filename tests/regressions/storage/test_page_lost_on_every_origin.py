@@ -11,9 +11,10 @@ import pytest
 
 from regressions.storage.test_catalog_on_disk import DAMAGED_PATH, FILES, PATHS, damage_page, publish_catalog
 from regressions.storage.test_lost_page_of_expired_generation import delete_first_version_of_page
-from regressions.storage.test_open_publish_loses_whole_catalog import interrupt_publish
+from regressions.storage.test_open_publish_loses_whole_catalog import create_slow_config, interrupt_publish
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
-from regressions.support.consensus import ConsensusCluster
+from regressions.support.cluster import MIB, create_content
+from regressions.support.consensus import ConsensusCluster, DeployedConsensusCluster
 from regressions.support.waiting import wait_until
 
 # Its pages differ from those of DAMAGED_PATH.
@@ -97,6 +98,27 @@ def test_start_does_not_need_the_page_that_a_confirmed_publish_has_replaced():
         cluster.kill_node(origin)
         if not IS_CONTROL:
             delete_first_version_of_page(origin)
+        cluster.start_node(origin)
+        assert fetch_file(cluster, "confirmed") == (200, b"confirmed")
+
+
+@pytest.mark.bug("L940")
+def test_publish_is_saved_beside_a_large_interrupted_publish():
+    """While the snapshot had such a publish, which stays for 24 hours, no periodic snapshot was written."""
+    with DeployedConsensusCluster() as cluster:
+        [origin] = cluster.origins
+        publish_catalog(cluster)
+        if not IS_CONTROL:
+            files = FILES | {"large": create_content("large", 100 * MIB)}
+            process = cluster.start_publish(files, "--prefix=/interrupted", config=create_slow_config(cluster))
+            require_condition(
+                wait_until(lambda: len(*read_snapshots(cluster)) > MIB, 60), "no snapshot has the batches"
+            )
+            process.kill()
+        cluster.publish_files({"confirmed": b"confirmed", DAMAGED_PATH: b"new"})
+        wait_for_new_snapshots(cluster, read_snapshots(cluster))
+        cluster.kill_node(origin)
+        delete_first_version_of_page(origin)
         cluster.start_node(origin)
         assert fetch_file(cluster, "confirmed") == (200, b"confirmed")
 

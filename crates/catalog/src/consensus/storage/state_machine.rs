@@ -60,6 +60,8 @@ const MAX_REMOVAL_LENGTH: u64 = 1 << 30;
 /// A start cannot apply the log after the snapshot file if that needs a page that has been lost meanwhile.
 /// So a change is saved once the file is this old, however short that log is.
 pub const MIN_PERIODIC_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Lengthens that interval for a file with large open publications.
+const MAX_PERIODIC_SAVE_BYTES_PER_SECOND: u64 = 1 << 20;
 const APPLY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// SQLite reports a failed read as damage, so neither can be told from the other.
@@ -272,8 +274,8 @@ impl StateStore {
     pub fn is_save_due(&self) -> bool {
         let recorded_at = *(self.snapshot_file.lock().recorded_at).get_or_insert_with(Instant::now);
         let saved = self.snapshot_file.lock().clone();
-        let is_outdated = recorded_at.elapsed() >= MIN_PERIODIC_SAVE_INTERVAL
-            && saved.long_publication_ids.is_empty()
+        let interval = Duration::from_secs(saved.length / MAX_PERIODIC_SAVE_BYTES_PER_SECOND);
+        let is_outdated = recorded_at.elapsed() >= interval.max(MIN_PERIODIC_SAVE_INTERVAL)
             && self.has_unsaved_changes();
         let applied = self.get_applied();
         let has_ended_publication = (saved.long_publication_ids.iter())
