@@ -48,11 +48,11 @@ def is_listing_complete(cluster, index):
     return status == 200 and [f"pool/{index}/{name}" for name in names] == PATHS[index::4]
 
 
-def damage_page(origin):
+def damage_page(origin, damaged_path=DAMAGED_PATH):
     path = Path(origin["data_directory"], "catalog/pages-1/pages.sqlite")
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
         statement = "UPDATE pages SET record = zeroblob(500) WHERE instr(record, ?) AND substr(record, 1, 1) = x'00'"
-        row_count = connection.execute(statement, [Path(DAMAGED_PATH).name.encode()]).rowcount
+        row_count = connection.execute(statement, [Path(damaged_path).name.encode()]).rowcount
     require_condition(row_count == 1, f"{row_count} pages have the path")
 
 
