@@ -7,6 +7,7 @@ mod catalog_snapshot;
 mod change_list;
 mod cidr_map;
 mod client_rules;
+mod cluster_notice;
 mod expected_cluster;
 mod frames;
 mod http_request;
@@ -32,7 +33,7 @@ macro_rules! list_targets {
     };
 }
 
-pub static TARGETS: [Target; 14] = list_targets!(bucket_key cache_file_name catalog_snapshot change_list cidr_map client_rules expected_cluster frames http_request join_token manifest network_list sealed_records verified_stream);
+pub static TARGETS: [Target; 15] = list_targets!(bucket_key cache_file_name catalog_snapshot change_list cidr_map client_rules cluster_notice expected_cluster frames http_request join_token manifest network_list sealed_records verified_stream);
 
 #[test]
 fn targets_hold_on_mutations_of_their_seeds() {
