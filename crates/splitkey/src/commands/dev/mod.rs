@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use splitkey_admin_api::status::collect_status;
+use splitkey_catalog::admin::{SiteHistory, replace_site};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::processes::{exit_with_parent, is_supervised_by_dev};
@@ -172,10 +173,15 @@ async fn start_cluster(
     let start = async {
         let admin = Admin::load_for_any_cluster(&cluster.admin_config).await?;
         let marker = FirstBootstrapMarker::new(state_directory);
-        tokio::select! {
-            result = marker.bootstrap_cluster(&admin, marker.get_site_history(), START_TIMEOUT) => result?,
+        let history = marker.get_site_history();
+        let is_new = tokio::select! {
+            result = marker.bootstrap_cluster(&admin, history, START_TIMEOUT) => result?,
             never = report_origin_errors(&admin) => never,
         };
+        // The administrator and the edges may have a record of the cluster whose data is gone.
+        if is_new && matches!(history, SiteHistory::Lost) {
+            replace_site(&admin.rpc, &admin.origins, 0).await?;
+        }
         let revoked_edges = collect_status(&admin.rpc, &admin.origins)
             .await
             .revoked_edges;
