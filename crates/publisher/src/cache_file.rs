@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 
 /// Returns `None` if this user has no cache directory.
-pub(super) fn find_cache_path(kind: &str, key: &[u8]) -> Option<PathBuf> {
+pub fn find_cache_path(kind: &str, key: &[u8]) -> Option<PathBuf> {
     let cache_home = std::env::var_os("XDG_CACHE_HOME")
         .map(PathBuf::from)
         .filter(|path| path.is_absolute())
@@ -18,7 +18,7 @@ pub(super) fn find_cache_path(kind: &str, key: &[u8]) -> Option<PathBuf> {
 }
 
 /// Replaces `path`, a result of [`find_cache_path`], with the concatenation of `parts`.
-pub(super) fn write_cache_file(path: Option<&Path>, parts: &[&[u8]]) -> Result<()> {
+pub fn write_cache_file(path: Option<&Path>, parts: &[&[u8]]) -> Result<()> {
     let path = path.context("neither XDG_CACHE_HOME nor HOME is set")?;
     let directory = path.parent().unwrap_or(path);
     fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;

@@ -14,7 +14,7 @@ macro_rules! print_diagnostic {
 mod archives;
 mod baseline;
 mod bucket_source;
-mod cache_file;
+pub mod cache_file;
 mod change_list;
 mod change_times;
 mod claim;

@@ -131,9 +131,8 @@ def test_silent_origin_fails_no_command_and_is_remembered():
         cluster.signal_node(cluster.origins[2], signal.SIGSTOP)
         for content in (b"first", b"second"):
             publish_package(cluster, content)
-        assert (
-            cluster.origins[2]["name"] in Path(cluster.admin_config).with_name("publisher.silent-origins").read_text()
-        )
+        (path,) = (cluster.directory / "xdg/splitkey").glob("silent-origins-v1-*")
+        assert cluster.origins[2]["name"] in path.read_text()
 
 
 @pytest.mark.bug("W790", xfail=True)

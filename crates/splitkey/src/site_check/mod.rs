@@ -18,6 +18,7 @@ use splitkey_link::{
     },
     rpc,
 };
+use splitkey_publisher::cache_file::{find_cache_path, write_cache_file};
 use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
@@ -27,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use self::verdict::{Verdict, judge_reports};
 use crate::exit_code::{UNKNOWN_PUBLISH_OUTCOME, attach_exit_code};
 
-/// Allows for the three round trips to an origin on another continent.
+/// How long a survey can prolong a command. It allows for the three round trips to an origin on another continent.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// For this long after an origin has missed a survey, no command outlasts its own work to wait for it.
 const SILENCE_LIFETIME: Duration = Duration::from_secs(60);
@@ -52,7 +53,7 @@ impl Survey {
         let revoked_origins = record.revoked_origins.iter();
         credentials
             .add_revocations(revoked_origins.map(|name| Role::Origin.format_revocation_key(name)));
-        let silence_file = SilenceFile(files.certificate.with_extension("silent-origins"));
+        let silence_file = SilenceFile::new(origins);
         let command_end = CancellationToken::new();
         let (paths, origins) = (record_paths.clone(), origins.to_vec());
         let (client, end) = (client.clone(), command_end.clone());
@@ -77,7 +78,11 @@ impl Survey {
     }
 
     /// Returns the record that the survey has made or updated, even if it could not be written.
-    pub async fn wait_for_record(self) -> anyhow::Result<Option<ClusterRecord>> {
+    pub async fn wait_for_record(mut self) -> anyhow::Result<Option<ClusterRecord>> {
+        if let Ok(verdict) = timeout(SURVEY_TIMEOUT, &mut self.task).await {
+            return Ok(verdict?.new_record);
+        }
+        self.command_end.cancel();
         Ok(self.task.await?.new_record)
     }
 
@@ -172,31 +177,34 @@ fn replace_record(paths: &RecordPaths, previous: &ClusterRecord, record: &Cluste
     }
 }
 
-/// Has one line for each origin that has missed a survey.
-struct SilenceFile(PathBuf);
+/// Has one line for each origin that has missed a survey. It lies in the user's cache, because the credential's
+/// directory may be read-only.
+struct SilenceFile(Option<PathBuf>);
 
 impl SilenceFile {
+    fn new(origins: &[Endpoint]) -> Self {
+        let addresses = Vec::from_iter(origins.iter().map(|origin| &*origin.address));
+        Self(find_cache_path(
+            "silent-origins-v1",
+            addresses.join(" ").as_bytes(),
+        ))
+    }
+
     fn read_names(&self) -> Option<BTreeSet<String>> {
-        let age = fs::metadata(&self.0)
-            .ok()?
-            .modified()
-            .ok()?
-            .elapsed()
-            .ok()?;
-        let text = (age < SILENCE_LIFETIME).then(|| fs::read_to_string(&self.0))?;
+        let path = self.0.as_ref()?;
+        let age = fs::metadata(path).ok()?.modified().ok()?.elapsed().ok()?;
+        let text = (age < SILENCE_LIFETIME).then(|| fs::read_to_string(path))?;
         Some(text.ok()?.lines().map(String::from).collect())
     }
 
     /// Without the file, commands are only slower.
     fn write_names(&self, names: &BTreeSet<String>) {
-        let _ = fs::write(
-            &self.0,
-            String::from_iter(names.iter().map(|name| format!("{name}\n"))),
-        );
+        let text = String::from_iter(names.iter().map(|name| format!("{name}\n")));
+        let _ = write_cache_file(self.0.as_deref(), &[text.as_bytes()]);
     }
 }
 
-/// Returns the reports with their origins' names.
+/// Returns the reports with their origins' names. It takes late ones until `command_end`.
 async fn collect_reports(
     client: &rpc::Client,
     origins: &[Endpoint],
@@ -213,9 +221,10 @@ async fn collect_reports(
             client.invoke(PollCluster, origin, query).await,
         )
     }));
-    let silent_names = silence_file.read_names().unwrap_or_default();
+    let mut silent_names = silence_file.read_names().unwrap_or_default();
     let mut pending_names = BTreeSet::from_iter(origins.iter().map(|origin| origin.name.clone()));
     let (mut reports, mut deadline) = (Vec::new(), std::pin::pin!(sleep(SURVEY_TIMEOUT)));
+    let mut has_timed_out = false;
     while !pending_names.is_empty() {
         let is_complete = pending_names.is_subset(&silent_names);
         tokio::select! {
@@ -225,9 +234,9 @@ async fn collect_reports(
                 reports.extend(result.ok().map(|report| (name, report)));
             }
             () = command_end.cancelled(), if is_complete => break,
-            () = &mut deadline => {
+            () = &mut deadline, if !has_timed_out => {
                 silence_file.write_names(&pending_names);
-                break;
+                (silent_names, has_timed_out) = (pending_names.clone(), true);
             }
         }
     }
