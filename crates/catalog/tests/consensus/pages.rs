@@ -361,11 +361,16 @@ async fn origin_replaces_a_damaged_database() {
 #[tokio::test]
 async fn origin_that_cannot_apply_many_entries_still_stores_them() {
     let mut cluster = create_cluster_with_missed_publish().await;
+    // An open connection would not see the origin's checkpoints, because it has another index of the log.
+    let path = get_database_path(&cluster, 2);
+    let execute_statement = |statement| {
+        let connection = rusqlite::Connection::open(&path).unwrap();
+        connection.execute_batch(statement).unwrap()
+    };
     // Each copy fails while its snapshot's pages cannot be written.
-    let connection = rusqlite::Connection::open(get_database_path(&cluster, 2)).unwrap();
-    let trigger =
-        "CREATE TRIGGER failure BEFORE UPDATE ON counts BEGIN SELECT zeroblob(1 << 40); END";
-    connection.execute_batch(trigger).unwrap();
+    execute_statement(
+        "CREATE TRIGGER failure BEFORE UPDATE ON counts BEGIN SELECT zeroblob(1 << 40); END",
+    );
     let leader_index = cluster.find_leader().await;
     let leader = cluster.get_catalog(leader_index).clone();
     let views = leader.subscribe_cluster();
@@ -383,6 +388,6 @@ async fn origin_that_cannot_apply_many_entries_still_stores_them() {
         wait_until("the command commits", propose_command).await;
     }
     assert!(cluster.get_catalog(2).read_barrier().await.is_err());
-    connection.execute_batch("DROP TRIGGER failure").unwrap();
+    execute_statement("DROP TRIGGER failure");
     wait_for_files(&cluster, 2, |index| u64::from(index == DAMAGED_INDEX)).await;
 }
