@@ -96,9 +96,7 @@ impl BackupPages {
 
     /// Must precede the first read if the backup is to be changed.
     pub fn prepare_writes(&self) -> io::Result<()> {
-        let path = self
-            .directory
-            .join(format_store_name(self.get_current_number()));
+        let path = self.get_current_path();
         match path.try_exists()? {
             true => unshare_files(&path),
             false => Ok(()),
@@ -112,8 +110,11 @@ impl BackupPages {
 
     /// Deletes the store of [`Self::start_empty_store`], which no catalog may name yet.
     pub fn remove_current_store(&self) -> io::Result<()> {
-        let name = format_store_name(self.get_current_number());
-        fs::remove_dir_all(self.directory.join(name))
+        fs::remove_dir_all(self.get_current_path())
+    }
+
+    fn get_current_path(&self) -> PathBuf {
+        (self.directory).join(format_store_name(self.get_current_number()))
     }
 
     fn get_current_number(&self) -> u64 {
@@ -128,7 +129,7 @@ impl BackupPages {
     }
 
     pub fn get_current_store(&self) -> Result<Arc<PageStore>> {
-        let path = (self.directory).join(format_store_name(self.get_current_number()));
+        let path = self.get_current_path();
         if !path.try_exists()? {
             create_private_directory(&path)?;
             self.access.apply_to(&path)?;
@@ -143,6 +144,10 @@ impl BackupPages {
             store_number: self.get_current_number(),
             manifest: self.get_current_store()?.save_value(stored)?.manifest,
         };
+        // SQLite creates its files with this process's group and umask.
+        for entry in fs::read_dir(self.get_current_path())? {
+            self.access.apply_to(&entry?.path())?;
+        }
         Ok(output.write_all(&postcard::to_vec(&saved)?)?)
     }
 

@@ -5,9 +5,11 @@
 Expected: the restore works, or names the path that it cannot read. Got: `"catalog" is damaged`, with the advice to
 replace it from the running site, which no longer exists.
 --unreadable-pages and --unreadable-content withdraw that access from one part, which the error must then name.
+--replaced-pages has `backup --verify` create a page store under umask 077, whose files only root could read (B920).
 --control grants the access after the last backup.
 """
 
+import os
 import shutil
 import subprocess
 import tempfile
@@ -30,6 +32,7 @@ def grant_read_access(directory):
 @pytest.mark.bug("B639")
 @pytest.mark.bug("B639", "--unreadable-pages")
 @pytest.mark.bug("B639", "--unreadable-content")
+@pytest.mark.bug("B920", "--replaced-pages")
 def test_restore_calls_unreadable_backup_damaged(cluster):
     with tempfile.TemporaryDirectory() as root_name:
         root = Path(root_name)
@@ -39,6 +42,11 @@ def test_restore_calls_unreadable_backup_damaged(cluster):
         grant_read_access(backup_directory)
         cluster.publish_files({"later": bytes(777)})
         run_checked(cluster, "backup", backup_directory)
+        if "--replaced-pages" in ARGUMENTS:
+            (backup_directory / "catalog").write_bytes(b"damaged")
+            previous_umask = os.umask(0o077)
+            run_checked(cluster, "backup", "--verify", backup_directory)
+            os.umask(previous_umask)
         patterns = {"--unreadable-pages": "pages-1", "--unreadable-content": "blobs/??/*-777"}
         unreadable_paths = [next(backup_directory.glob(patterns[name])) for name in ARGUMENTS if name in patterns]
         for path in unreadable_paths:
