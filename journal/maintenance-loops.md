@@ -90,8 +90,8 @@ It is the only key that is written twice. A review found that a corrupt read wou
 has only verified members, the PUT has `If-Match`, and a read must show the zeros. If the store refuses the PUT and the pack is unchanged, it is repeated without the condition
 ([L891](bugs/l891-store-refuses-if-match.md)). Without it, a delayed PUT can undo the next takedown in the same pack, so the pack is read again after one `publishing.audit_interval`
 ([X895](bugs/x895-delayed-redaction.md)). The pack grows by one byte, by which a restored catalog's check of sizes notices it.
-After five failures, which take about 20 s, the members that fail verification are zeroed too ([L892](bugs/l892-corrupt-member-stops-redaction.md)). If that fails, the pack is
-deleted: the takedown outranks the earlier backups.
+After five failures, which take about 20 s, the members that fail verification are zeroed too ([L892](bugs/l892-corrupt-member-stops-redaction.md)). If that fails twice, after about 40 s, the pack is
+deleted in the same attempt ([L921](bugs/l921-pack-deleted-after-puts-recover.md)): the takedown outranks the earlier backups.
 
 ## The deletion delay
 

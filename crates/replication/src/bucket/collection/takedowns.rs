@@ -30,9 +30,11 @@ use crate::{Replicator, takedown_deletion::TakedownDelay};
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// The packs that are rewritten or redacted at once.
 const PACK_CONCURRENCY: usize = 8;
-/// After this many failures, which take about 20 s, a redaction also erases the members that fail verification. If that
-/// fails too, the pack is deleted, at the cost of the earlier backups.
+/// After this many failures, which take about 20 s, a redaction also erases the members that fail verification.
 const MAX_REDACTION_FAILURE_COUNT: u32 = 5;
+/// From this failure on, which comes after about 40 s, a failed redaction deletes the pack, at the cost of the earlier
+/// backups.
+const DELETION_FAILURE_COUNT: u32 = 7;
 
 #[derive(Clone)]
 enum Outcome {
@@ -353,13 +355,12 @@ impl Purger<'_> {
                     pending.end_attempt(id, Outcome::Unreleased);
                     continue;
                 };
-                let is_due = delay.has_ended(time, bucket.get_summary().epoch_time)
-                    || pending.get_redaction_failure_count(id) > MAX_REDACTION_FAILURE_COUNT;
+                let is_due = delay.has_ended(time, bucket.get_summary().epoch_time);
                 let blobs = list_taken_down_members(&object, &state);
                 if has_only_taken_down_members(&object, &state)
                     || is_due && !state.is_collection_suspended()
                 {
-                    deletions.push((get_keys(&object), blobs));
+                    deletions.push((object, blobs));
                 } else {
                     redactions.push((object, blobs));
                 }
@@ -367,21 +368,30 @@ impl Purger<'_> {
             (deletions, redactions)
         });
         let (deletions, redactions) = sorting.await;
-        let deleting = async {
-            let (keys, members): (Vec<_>, Vec<_>) = deletions.into_iter().unzip();
-            let mut failures = self.replicator.delete_objects(&keys).await;
-            for ((name, _), blobs) in keys.into_iter().zip(members) {
-                let outcome =
-                    (failures.remove(&name.id)).map_or(Outcome::Purged(blobs), Outcome::Failed);
-                self.pending.end_attempt(name.id, outcome);
-            }
-        };
         let redacting = redactions.into_iter().map(async |(object, blobs)| {
             let id = object.name.id;
-            let outcome = self.redact_pack(object, blobs).await;
-            (self.pending).end_attempt(id, outcome.unwrap_or_else(Outcome::from));
+            match self.redact_pack(object.clone(), blobs.clone()).await {
+                Err(_)
+                    if self.pending.get_redaction_failure_count(id) >= DELETION_FAILURE_COUNT
+                        && !(self.replicator.get_applied_state()).is_collection_suspended() =>
+                {
+                    self.delete_objects(vec![(object, blobs)]).await
+                }
+                outcome => (self.pending).end_attempt(id, outcome.unwrap_or_else(Outcome::from)),
+            }
         });
-        tokio::join!(deleting, join_all(redacting));
+        tokio::join!(self.delete_objects(deletions), join_all(redacting));
+    }
+
+    /// Each of `objects` comes with its taken-down members.
+    async fn delete_objects(&self, objects: Vec<(StoredObject, Vec<BlobRef>)>) {
+        let keys = Vec::from_iter(objects.iter().map(|(object, _)| get_keys(object)));
+        let mut failures = self.replicator.delete_objects(&keys).await;
+        for (object, blobs) in objects {
+            let id = object.name.id;
+            let outcome = (failures.remove(&id)).map_or(Outcome::Purged(blobs), Outcome::Failed);
+            self.pending.end_attempt(id, outcome);
+        }
     }
 
     async fn redact_pack(
