@@ -74,6 +74,8 @@ The comparison of commits, settings and revocations stays, but only to refuse a 
 ## Random histories
 
 `tests/regressions/backup/test_random_backups.py` mixes both kinds of backup with takedowns, moves, restores and faults of the bucket, and restores each backup on a spare origin.
-Eleven seeds of 70 or 100 steps, with one or three origins, restored about 450 backups without a failure. It is a search, and no case of a bug: an earlier version caught release 0.5.0
-erasing a lost history in one of three seeds, but that release passed the one run of the present default sequence. The sequence also depends on timing, such as whether a move has ended.
+Its first check excused every loss in a catalog-only backup: an export that misses a file fails only after a minute, and the test then found that the backup's life of 20 s had ended.
+So it passed on release 0.5.0 although it met [L743](bugs/l743-takedown-spoils-earlier-backups.md), and eleven seeds without a failure said nothing about that kind. It now asks before the export.
+The random sequence depends on timing, such as whether a move has ended, so two fixed ones also run: a restore that loses the newest backup's block, and a takedown in a pack. Release 0.5.0 fails each.
+With both changes, four seeds of 40 or 70 steps, with one or three origins, passed.
 The first version rarely returned to the bucket after restoring a full backup, so that one seed had no catalog-only backup at all.

@@ -2,12 +2,14 @@
 
 A seeded sequence mixes publishes, blocks, takedowns, moves, backups of both kinds, killed backups and restores, while the
 bucket fails at times. A spare origin rehearses the restore of the backups, and its export must equal the model.
+Two sequences that chance rarely produces run in turn at every tenth step, whatever the seed and the timing.
 The environment variables BACKUP_SEED, BACKUP_STEP_COUNT and BACKUP_ORIGIN_COUNT choose another sequence.
 """
 
 import collections
 import contextlib
 import dataclasses
+import itertools
 import os
 import random
 import re
@@ -42,7 +44,7 @@ FAULTS = [
 class SiteState:
     files: dict = dataclasses.field(default_factory=dict)
     blocks: frozenset = frozenset()
-    # The steps that have changed the site.
+    # The numbers of the changes that have led to this state.
     history: tuple = ()
 
 
@@ -61,7 +63,7 @@ class Scenario:
     def __init__(self, cluster, seed):
         self.cluster, self.random = cluster, random.Random(seed)
         *self.members, self.spare = cluster.origins
-        self.state, self.step, self.counts = SiteState(), 0, collections.Counter()
+        self.state, self.numbers, self.counts = SiteState(), itertools.count(), collections.Counter()
         self.backups, self.unchecked_backups = [], []
         # In order, the content of each "HASH SIZE" that has been taken down.
         self.takedowns = {}
@@ -80,7 +82,7 @@ class Scenario:
         return Path(tempfile.mkdtemp(dir=self.cluster.directory))
 
     def change_state(self, **changes):
-        self.state = dataclasses.replace(self.state, history=(*self.state.history, self.step), **changes)
+        self.state = dataclasses.replace(self.state, history=(*self.state.history, next(self.numbers)), **changes)
 
     @contextlib.contextmanager
     def inject_fault(self):
@@ -111,14 +113,14 @@ class Scenario:
         self.change_state(files=files)
 
     def block_network(self):
-        network = f"10.{self.step // 256}.{self.step % 256}.0/24"
+        network = "10.{}.{}.0/24".format(*divmod(next(self.numbers), 256))
         run_checked(self.cluster, "block", network)
         self.change_state(blocks=self.state.blocks | {network})
 
-    def take_down_file(self):
+    def take_down_file(self, name=None):
         """The manual asks for a backup after a takedown."""
         files = dict(self.state.files)
-        name = self.random.choice(sorted(files))
+        name = name or self.random.choice(sorted(files))
         with self.inject_fault():
             run_checked(self.cluster, "takedown", f"/{name}")
             [blob] = set(re.findall(r"\w{64} \d+", run_checked(self.cluster, "takedown --list").stdout)) - set(
@@ -127,6 +129,26 @@ class Scenario:
             self.takedowns[blob] = files.pop(name)
             self.change_state(files=files)
             self.run_backup(1, ["--catalog-only"])
+
+    def take_down_packed_file(self):
+        """An earlier catalog-only backup needs the pack's other files after the content has left the bucket."""
+        run_checked(self.cluster, "store move", "bucket")
+        self.resume_collection()
+        old_contents = set(self.state.files.values())
+        self.publish_files()
+        content = min((own for own in self.state.files.values() if own not in old_contents), key=len)
+        earlier = self.complete_backup(1, ["--catalog-only"])
+        self.take_down_file(next(name for name, own in self.state.files.items() if own == content))
+        assert wait_until(lambda: not self.cluster.server.find_keys(content), 120, 0.5)
+        self.rehearse_backups(lambda backup: backup is earlier)
+
+    def lose_newest_backup(self):
+        """The site returns to an earlier backup of the same generation, and the scheduled run follows."""
+        earlier = self.complete_backup(0, [])
+        self.block_network()
+        self.complete_backup(0, [])
+        self.state = self.restore_backup(earlier, self.members, "--replace-site", None)
+        self.complete_backup(0, [])
 
     def is_in_bucket(self):
         return wait_until(self.cluster.get_store_report, 60)["phase"] == "bucket"
@@ -153,7 +175,13 @@ class Scenario:
         with self.inject_fault():
             self.run_backup(index, arguments, timeout)
 
+    def complete_backup(self, index, arguments):
+        """A refused run is repeated in a new directory."""
+        assert self.run_backup(index, arguments) == 0 or self.run_backup(index, arguments) == 0
+        return self.backups[-1]
+
     def run_backup(self, index, arguments, timeout=None):
+        """Returns the exit status."""
         directory, start_time = self.scheduled_directories[index], time.monotonic()
         process = start_command(self.cluster, "backup", directory, *arguments)
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -180,6 +208,7 @@ class Scenario:
             self.latest_backups.pop(directory, None)
         if "name another directory" in output:
             self.scheduled_directories[index] = self.create_directory()
+        return process.returncode
 
     def is_ancestor(self, state):
         return self.state.history[: len(state.history)] == state.history
@@ -211,10 +240,14 @@ class Scenario:
         result = run_logged(self.cluster, "restore", purpose, backup.directory, *arguments, config=origins[0]["config"])
         if result.returncode == 0:
             start_nodes(self.cluster, origins)
+        # An export that misses a file fails only at its timeout, after any backup's life. One that starts in time has
+        # another DELETION_DELAY, because the site keeps objects for twice a delay this short.
+        is_valid = self.is_valid(backup)
+        if result.returncode == 0:
             output_directory = self.create_directory()
             result = run_logged(self.cluster, "export", output_directory, "--timeout=30s", config=config)
         if result.returncode != 0:
-            assert not self.is_valid(backup), f"{backup.directory} does not restore: {result.output}"
+            assert not is_valid, f"{backup.directory} does not restore: {result.output}"
             return None
         paths = (path for path in output_directory.rglob("[!.]*") if path.is_file())
         files = {str(path.relative_to(output_directory)): path.read_bytes() for path in paths}
@@ -251,11 +284,16 @@ class Scenario:
         self.publish_files()
         self.run_backup(0, [])
         self.run_backup(1, ["--catalog-only"])
-        for self.step in range(1, step_count + 1):
+        fixed_actions = itertools.cycle((self.lose_newest_backup, self.take_down_packed_file))
+        for step in range(1, step_count + 1):
+            if step % 10 == 5:
+                action = next(fixed_actions)
+                log_line(f"before step {step}: {action.__name__}")
+                action()
             # Most of the risk is in the bucket, which a site leaves with each restore of a full backup.
             weights[self.move_store] = 2 if self.is_in_bucket() else 12
             [action] = self.random.choices(list(weights), list(weights.values()))
-            log_line(f"step {self.step}: {action.__name__}")
+            log_line(f"step {step}: {action.__name__}")
             # A catalog-only backup is checked late in its life, and a full one at the end.
             self.rehearse_backups(
                 lambda backup: backup.is_catalog_only and time.monotonic() - backup.start_time > DELETION_DELAY / 2
