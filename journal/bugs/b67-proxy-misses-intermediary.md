@@ -6,3 +6,7 @@
 - **Fix:** it uses the site's list of fields.
 - **Cost:** none.
 - **Test:** `B67`, which fails without the fix.
+
+## Open again
+
+[W74](w74-proxied-first-download-keeps-tag.md)'s fix withholds the tag from every intermediary, because a tag in the head validates a cut copy. The case is now expected to fail.

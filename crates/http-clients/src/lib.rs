@@ -24,3 +24,10 @@ pub use self::{
 pub const WGET_FIELD: &str = "splitkey-wget";
 /// The `If-None-Match` of `curl --etag-compare` without a saved tag.
 pub const EMPTY_ETAG: &[u8] = b"\"\"";
+/// Ends a quoted tag that matches no version. It shows that the client's copy is from the site, but may be cut.
+pub const PROVISIONAL_ETAG_SUFFIX: &[u8] = b"-provisional\"";
+
+/// Whether `curl --etag-compare` sends `value` because it has no tag of a complete download.
+pub fn is_placeholder_etag(value: &[u8]) -> bool {
+    value == EMPTY_ETAG || value.ends_with(PROVISIONAL_ETAG_SUFFIX)
+}

@@ -3,9 +3,10 @@
 use httparse::Header;
 
 use super::{
-    Capabilities, EMPTY_ETAG,
+    Capabilities,
     fields::{Fields, Name::*, has_wget_revalidation_order},
     framing::recognize_framing,
+    is_placeholder_etag,
     programs::{ARIA2, CURL, Parser, Program, WGET, WGET2},
 };
 
@@ -47,7 +48,7 @@ pub fn recognize_client(headers: &[Header], is_http_1_0: bool) -> Capabilities {
         }
         None => {}
     }
-    if fields.get_value(IfNoneMatch) == EMPTY_ETAG {
+    if is_placeholder_etag(fields.get_value(IfNoneMatch)) {
         capabilities |= Capabilities::SAVES_ETAG_EARLY;
     }
     // HTTP/1.0 has neither chunks nor trailers.

@@ -3,7 +3,9 @@
 use std::{borrow::Cow, mem::MaybeUninit};
 
 use http::StatusCode;
-use splitkey_http_clients::{Capabilities, EMPTY_ETAG, has_agent_prefix, recognize_client};
+use splitkey_http_clients::{
+    Capabilities, EMPTY_ETAG, has_agent_prefix, is_placeholder_etag, recognize_client,
+};
 
 use super::target::{parse_host, split_authority};
 
@@ -195,6 +197,10 @@ impl<'a> Request<'a> {
 
     pub(super) fn has_empty_tag(&self) -> bool {
         self.if_none_match == [EMPTY_ETAG]
+    }
+
+    pub(super) fn has_placeholder_tag(&self) -> bool {
+        matches!(self.if_none_match[..], [value] if is_placeholder_etag(value))
     }
 
     /// Whether `User-Agent` starts with `prefix`, in any case. Only for prefixes that an operator configures.

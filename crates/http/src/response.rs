@@ -3,6 +3,7 @@
 use std::{borrow::Cow, fmt::Display, io::Write, sync::Arc};
 
 use http::StatusCode;
+use splitkey_http_clients::PROVISIONAL_ETAG_SUFFIX;
 use splitkey_link::digest::Part;
 use splitkey_store::BlobRef;
 
@@ -155,6 +156,15 @@ impl Response {
         self.head.extend(std::mem::take(&mut self.trailer).bytes());
     }
 
+    /// Without any tag, the client's next request would look like one for a current copy from elsewhere.
+    fn replace_trailer_with_provisional_tag(&mut self) {
+        if let Some(field) = std::mem::take(&mut self.trailer).strip_suffix("\"\r\n") {
+            (self.head).extend([field.as_bytes(), PROVISIONAL_ETAG_SUFFIX, b"\r\n"].concat());
+            // A cache that stored this tag would match it.
+            self.is_private = true;
+        }
+    }
+
     /// Adds a field whose value is the concatenation of `value_parts`.
     #[inline]
     pub fn add_field(&mut self, name: &str, value_parts: &[&[u8]]) {
@@ -172,8 +182,7 @@ impl Response {
 
     /// Without chunks, the trailer is not sent.
     fn needs_chunks(&self, request: &Request) -> bool {
-        let needs_trailer =
-            !self.trailer.is_empty() && !self.client.contains(Capabilities::LOSES_TRAILERS);
+        let needs_trailer = !self.trailer.is_empty();
         // The settings can ask for chunks where they would corrupt the connection.
         let is_valid = !(request.is_http_1_0
             || (request.keep_alive && self.client.contains(Capabilities::LEAVES_LAST_CHUNK)));
@@ -189,18 +198,20 @@ impl Response {
             listing.measure_slice();
         }
         self.check_listing_length();
+        // A text body shares a TLS record with the head, so it cannot be truncated.
+        let can_be_truncated =
+            request.method != "HEAD" && matches!(self.body, Body::Blob(..) | Body::Listing(_));
+        if !can_be_truncated {
+            self.move_trailer_to_head();
+        } else if request.is_http_1_0 || self.client.contains(Capabilities::LOSES_TRAILERS) {
+            self.replace_trailer_with_provisional_tag();
+        }
         let mut cache_control = std::mem::take(&mut self.cache_control);
         if self.is_private || request.is_traced {
             cache_control.to_mut().push_str(", private");
         }
         self.add_field("Cache-Control", &[cache_control.as_bytes()]);
         self.add_field("Date", &[date.as_bytes()]);
-        // A text body shares a TLS record with the head, so it cannot be truncated.
-        let can_be_truncated =
-            request.method != "HEAD" && matches!(self.body, Body::Blob(..) | Body::Listing(_));
-        if !can_be_truncated {
-            self.move_trailer_to_head();
-        }
         let is_chunked = can_be_truncated && self.needs_chunks(request);
         if is_chunked {
             self.add_field("Transfer-Encoding", &[b"chunked"]);

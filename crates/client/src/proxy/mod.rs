@@ -22,7 +22,10 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
-use splitkey_http_clients::{EMPTY_ETAG, WGET_FIELD, format_wget_report, is_intermediary_field};
+use splitkey_http_clients::{
+    PROVISIONAL_ETAG_SUFFIX, WGET_FIELD, format_wget_report, is_intermediary_field,
+    is_placeholder_etag,
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Semaphore, mpsc},
@@ -131,11 +134,11 @@ async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &P
         let has_etag_trailer = needs_etag_trailer(&head)
             && head.version == Version::HTTP_11
             && head.headers.contains_key(header::TE);
-        let has_empty_tag = has_empty_tag(&head);
+        let has_placeholder_tag = has_placeholder_tag(&head);
         let request = create_site_request(&head, options, &mut user_agent.lock());
         let response = handle_request(request, started, &pipeline);
         async move {
-            Ok::<_, Infallible>(match has_empty_tag {
+            Ok::<_, Infallible>(match has_placeholder_tag {
                 true => defer_etag(response.await, has_etag_trailer),
                 false => response.await,
             })
@@ -156,15 +159,17 @@ async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &P
     }
 }
 
-/// Whether this is `curl --etag-compare` without a saved tag.
-fn has_empty_tag(head: &Parts) -> bool {
+/// Whether this is `curl --etag-compare` without the tag of a complete download.
+fn has_placeholder_tag(head: &Parts) -> bool {
     head.method == Method::GET
-        && (head.headers.get(header::IF_NONE_MATCH)).is_some_and(|value| value == EMPTY_ETAG)
+        && (head.headers.get(header::IF_NONE_MATCH))
+            .is_some_and(|value| is_placeholder_etag(value.as_bytes()))
 }
 
 /// Also requires that no intermediary may drop the trailer.
 fn needs_etag_trailer(head: &Parts) -> bool {
-    has_empty_tag(head) && !(head.headers.keys()).any(|name| is_intermediary_field(name.as_str()))
+    has_placeholder_tag(head)
+        && !(head.headers.keys()).any(|name| is_intermediary_field(name.as_str()))
 }
 
 /// curl saves the tag as soon as it arrives, so a truncated response must not have it.
@@ -173,9 +178,17 @@ fn defer_etag(mut response: Response, has_trailer: bool) -> Response {
         return response;
     }
     let headers = response.headers_mut();
-    let Some(etag) = headers.remove(header::ETAG).filter(|_| has_trailer) else {
+    let Some(etag) = headers.remove(header::ETAG) else {
         return response;
     };
+    if !has_trailer {
+        let provisional = (etag.as_bytes().strip_suffix(b"\"")).and_then(|start| {
+            HeaderValue::try_from([start, PROVISIONAL_ETAG_SUFFIX].concat()).ok()
+        });
+        headers.extend(provisional.map(|value| (header::ETAG, value)));
+        headers.append(header::CACHE_CONTROL, HeaderValue::from_static("private"));
+        return response;
+    }
     headers.remove(header::CONTENT_LENGTH);
     headers.insert(header::TRAILER, header::ETAG.into());
     let trailer = HeaderMap::from_iter([(header::ETAG, etag)]);

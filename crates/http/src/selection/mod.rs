@@ -145,7 +145,8 @@ impl Selection<'_> {
             create_response(range_version)
         };
         if !response.status.is_client_error() {
-            if self.client.contains(Capabilities::SAVES_ETAG_EARLY) && self.request.has_empty_tag()
+            if self.client.contains(Capabilities::SAVES_ETAG_EARLY)
+                && self.request.has_placeholder_tag()
             {
                 let etag = String::from_utf8_lossy(validators.etag);
                 response.trailer = format!("ETag: \"{etag}\"\r\n");

@@ -479,8 +479,14 @@ fn etag_follows_a_file_only_for_an_empty_tag() {
     );
     for target in ["/file", "/pool/"] {
         let reply = get(target, &[CONDITION, "Via: 1.1 cache"]);
-        assert_eq!(reply.get_field("ETag"), None);
         assert!(reply.get_field("Content-Length").is_some());
+        let etag = reply.get_field("ETag").unwrap();
+        assert!(etag.ends_with("-provisional\""));
+        assert!((reply.get_field("Cache-Control").unwrap()).ends_with(", private"));
+        let condition = format!("If-None-Match: {etag}");
+        let next = get(target, &[&condition, "Via: 1.1 cache"]);
+        assert_eq!((next.status, next.get_field("ETag")), (200, Some(etag)));
+        assert_eq!(get(target, &[&condition]).get_field("ETag"), None);
     }
 }
 
