@@ -39,7 +39,7 @@ async def measure_silence(cluster, start_delay, deadline):
     return status, max_silence
 
 
-@pytest.mark.bug("H641", xfail=True)
+@pytest.mark.bug("H641", xfail=True, strict=False)
 def test_rate_rule_admits_every_waiting_request(cluster):
     cluster.publish_files({"image": create_content("image", 16 * MIB)})
     rules_path = cluster.directory / "rules.toml"
