@@ -58,6 +58,12 @@ pub struct InjectorOptions {
     /// Add the faults of a slow edge
     #[arg(long)]
     pub slow_edges: bool,
+    /// Sets a configuration key on every origin, as KEY=VALUE; repeatable
+    #[arg(long)]
+    pub origin_set: Vec<String>,
+    /// Like --origin-set, for every edge
+    #[arg(long)]
+    pub edge_set: Vec<String>,
     /// Start the nodes with this build of release 0.5.0. A restart upgrades a node other than origin-0
     /// and edge-0. After half of the faults, all nodes are upgraded in place
     #[arg(long)]

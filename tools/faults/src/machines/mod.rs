@@ -127,6 +127,8 @@ impl Machines {
         if has_short_reserve {
             options = options.with_origin_setting("tagging.outage_reserve=5s");
         }
+        options.origin_set.extend_from_slice(&shape.origin_set);
+        options.edge_set.extend_from_slice(&shape.edge_set);
         let group = ProcessGroup::create(&std::env::temp_dir())?;
         let bucket = (shape.bucket.then(|| BucketServer::start(&group))).transpose()?;
         (options.origin_set).extend(bucket.iter().flat_map(BucketServer::list_origin_settings));
