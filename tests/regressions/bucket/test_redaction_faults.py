@@ -145,3 +145,39 @@ def test_brief_404_does_not_end_a_redaction():
         run_checked(cluster, "takedown", "/secret")
         assert wait_until(lambda: not server.find_keys(SECRET), 60, 0.5), cluster.run_command("store status").output
         require_condition(len(proxy.read_times) > 1, "the pack was not read twice")
+
+
+class UnconditionalDelayingHandler(FaultyRequestHandler):
+    """Honours `If-Match`, but has a brief fault: the first redaction gets 503, and the PUT after it stays in `server.delayed_puts`."""
+
+    def do_PUT(self):
+        proxy, key = self.server, self.path.split("/", 2)[2]
+        if key != proxy.pack_key or proxy.delayed_puts:
+            self.forward_request()
+            return
+        content = self.rfile.read(int(self.headers["Content-Length"]))
+        if "If-Match" in self.headers:
+            self.send_reply(503, [], b"<Error><Code>SlowDown</Code></Error>")
+        else:
+            proxy.delayed_puts.append((key, content))
+            self.close_connection = True
+
+
+@pytest.mark.bug("X963")
+def test_delayed_redaction_does_not_undo_a_deletion():
+    """The takedown of the pack's last file deleted it, and a delayed PUT without `If-Match` brought that file back for good."""
+    settings = ["publishing.audit_interval=10s"]
+    with S3Server() as server, DeployedBucketCluster(server, 1, origin_settings=settings) as cluster:
+        cluster.publish_files({"secret": SECRET, "removed": REMOVED})
+        proxy, [key] = cluster.proxy, server.find_keys(SECRET)
+        proxy.RequestHandlerClass, proxy.pack_key, proxy.delayed_puts = UnconditionalDelayingHandler, key, []
+        cluster.restart_origins()
+        # The sweep of failed uploads must have passed the pack's epoch.
+        cluster.wait_for_rounds(4)
+        run_checked(cluster, "takedown", "/removed")
+        require_condition(wait_until(lambda: not server.find_keys(REMOVED), TIMEOUT, 0.5), "the content stays")
+        run_checked(cluster, "takedown", "/secret")
+        require_condition(wait_for_purge(server), "the content stays")
+        if not IS_CONTROL:
+            server.write_object(*proxy.delayed_puts[0])
+        assert wait_until(lambda: not server.find_keys(SECRET), 45, 0.5)

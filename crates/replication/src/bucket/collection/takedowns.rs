@@ -62,6 +62,8 @@ struct PendingObject {
     needs_repetition: bool,
     has_ended_attempt: bool,
     redaction_failure_count: u32,
+    /// Present for a recheck, which may follow the end of the pack's record.
+    overwritten_pack: Option<StoredObject>,
 }
 
 /// How the collector's purges fare.
@@ -82,8 +84,9 @@ pub(in crate::bucket) struct PendingObjects {
     objects: Mutex<BTreeMap<ObjectId, PendingObject>>,
     /// The members that have left each object that is still recorded.
     purged: Mutex<BTreeMap<ObjectId, Vec<BlobRef>>>,
-    /// When each overwritten pack is read again. Without `If-Match`, a delayed request can undo a later redaction.
-    rechecks: Mutex<BTreeMap<ObjectId, Instant>>,
+    /// When each overwritten pack is purged again. Without `If-Match`, a delayed request can undo a later redaction or
+    /// deletion.
+    rechecks: Mutex<BTreeMap<ObjectId, (Instant, StoredObject)>>,
     /// This origin has looked for objects since it became the collector.
     has_searched: AtomicBool,
 }
@@ -102,6 +105,7 @@ impl PendingObjects {
             needs_repetition: false,
             has_ended_attempt: false,
             redaction_failure_count: 0,
+            overwritten_pack: None,
         });
         object.needs_repetition = true;
     }
@@ -121,9 +125,11 @@ impl PendingObjects {
     fn start_due_attempts(&self) -> Vec<ObjectId> {
         let (now, mut ids) = (Instant::now(), Vec::new());
         let rechecks =
-            Vec::from_iter((self.rechecks.lock()).extract_if(.., |_, time| *time <= now));
-        for (id, _) in rechecks {
+            Vec::from_iter((self.rechecks.lock()).extract_if(.., |_, (time, _)| *time <= now));
+        for (id, (_, pack)) in rechecks {
             self.add_object(id);
+            (self.objects.lock().entry(id))
+                .and_modify(|object| object.overwritten_pack = Some(pack));
         }
         for (id, object) in self.objects.lock().iter_mut() {
             if object
@@ -162,6 +168,10 @@ impl PendingObjects {
 
     fn get_redaction_failure_count(&self, id: ObjectId) -> u32 {
         (self.objects.lock().get(&id)).map_or(0, |object| object.redaction_failure_count)
+    }
+
+    fn get_overwritten_pack(&self, id: ObjectId) -> Option<StoredObject> {
+        self.objects.lock().get(&id)?.overwritten_pack.clone()
     }
 
     /// Forgets the attempts, which another origin may continue.
@@ -211,14 +221,18 @@ fn list_taken_down_members(object: &StoredObject, state: &CatalogState) -> Vec<B
     Vec::from_iter(members.filter(|blob| state.get_takedowns().contains(blob)))
 }
 
-/// The takedown version and the summary of the state that was last searched.
 #[derive(Clone, Copy, Default)]
-struct Search(Option<(u64, BucketSummary)>);
+struct Search {
+    /// The takedown version and the summary of the state that was last searched.
+    searched: Option<(u64, BucketSummary)>,
+    /// That state had a location of a taken-down blob.
+    had_location: bool,
+}
 
 impl Search {
     fn is_current(self, state: &CatalogState) -> bool {
         let summary = *state.get_bucket().get_summary();
-        self.0 == Some((state.get_takedown_version(), summary))
+        self.searched == Some((state.get_takedown_version(), summary))
     }
 
     /// Returns at least those objects with a taken-down member that no earlier call has returned. Blocks.
@@ -228,13 +242,14 @@ impl Search {
         }
         let (bucket, version) = (state.get_bucket(), state.get_takedown_version());
         let summary = *bucket.get_summary();
-        let first_epoch = match self.0.replace((version, summary)) {
+        let has_location =
+            (state.get_takedowns().iter()).any(|blob| bucket.get_location(*blob).is_some());
+        let had_location = std::mem::replace(&mut self.had_location, has_location);
+        let first_epoch = match self.searched.replace((version, summary)) {
             // An upload that began before a takedown can record its object after the purge. It gives the blob a
-            // location, unless the site has left the bucket since.
+            // location, unless the site has left the bucket since, or the purge's release has followed the record.
             Some((earlier_version, earlier)) if earlier_version == version => {
-                let has_location = |blob: &BlobRef| bucket.get_location(*blob).is_some();
-                if earlier.phase_version == summary.phase_version
-                    && !state.get_takedowns().iter().any(has_location)
+                if earlier.phase_version == summary.phase_version && !has_location && !had_location
                 {
                     return Vec::new();
                 }
@@ -346,6 +361,10 @@ impl Purger<'_> {
             let (mut deletions, mut redactions) = (Vec::new(), Vec::new());
             for id in ids {
                 let object = bucket.get_object(id);
+                if let (None, Some(pack)) = (&object, pending.get_overwritten_pack(id)) {
+                    deletions.push((pack, Vec::new()));
+                    continue;
+                }
                 let Some(object) = object.filter(|object| has_taken_down_member(object, &state))
                 else {
                     pending.end_attempt(id, Outcome::Purged(Vec::new()));
@@ -404,17 +423,18 @@ impl Purger<'_> {
         let bucket = self.replicator.get_owned_bucket(&state).await?;
         let erases_damage =
             self.pending.get_redaction_failure_count(id) >= MAX_REDACTION_FAILURE_COUNT;
-        let result = (bucket.redact_members(object, blobs.clone(), erases_damage)).await;
+        let result = (bucket.redact_members(object.clone(), blobs.clone(), erases_damage)).await;
         if let (Err(_), Some(object)) = (&result, self.pending.objects.lock().get_mut(&id)) {
             object.redaction_failure_count += 1;
         }
-        if result? {
-            let time = Instant::now() + self.replicator.0.config.audit_interval;
-            self.pending.rechecks.lock().insert(id, time);
-        } else {
+        if let Ok(false) = result {
             // A bucket that is briefly absent answers with 404 too.
             self.replicator.check_marker(&state).await?;
+        } else {
+            let time = Instant::now() + self.replicator.0.config.audit_interval;
+            self.pending.rechecks.lock().insert(id, (time, object));
         }
+        result?;
         Ok(Outcome::Purged(blobs))
     }
 }
@@ -497,5 +517,19 @@ mod tests {
         state.apply(wrap_command(command)).unwrap();
         assert_eq!(search.find_objects(&state), expected);
         assert_eq!(search.find_objects(&state), []);
+        // A release removes the location that the third upload has just taken.
+        let mut released = objects[1].clone();
+        released.name.id.nonce = 4;
+        for command in [
+            BucketCommand::RecordObjects(vec![released.clone()]),
+            BucketCommand::ReleaseBlobs {
+                blobs: vec![taken_down],
+                epoch: 0,
+                takedown_version: state.get_takedown_version(),
+            },
+        ] {
+            state.apply(wrap_command(command)).unwrap();
+        }
+        assert!(search.find_objects(&state).contains(&released));
     }
 }
