@@ -11,9 +11,9 @@ copy counts only if its holder has shown it. None of the fixes adds replicated s
 | Option | Result |
 |---|---|
 | Read each object back right after its PUT | Survives restarts, but misses what publishes wrote during the move, and old objects when a move to local disks is reversed. Chosen for packs and kept copies |
-| Each origin reads an object before it deletes its copy | Not built: it reads the site once for each origin |
+| Each origin reads an object before it deletes its copy | Only beside origins of 0.5.0 ([L966](bugs/l966-audit-trusts-unread-object.md)): it reads the site once for each origin |
 | The leader reads every object before the move ends | Chosen. It keeps its progress in memory, so a new leader reads again |
-| Each origin sends a HEAD before it deletes its copy | Chosen as well. It covers a loss after the move, an origin that was down, and a move that a leader of 0.5.0 has ended |
+| Each origin sends a HEAD before it deletes its copy | Chosen as well. It covers a loss after the move, and an origin that was down |
 
 The HEADs run outside the audit's deletion lock, which a takedown needs. A second barrier then confirms the phase, so a move to local disks that has counted the copy keeps it.
 Putting unproved blobs into the queue of released ones was dropped on paper: its overflow starts a full audit, which would refill it without end.

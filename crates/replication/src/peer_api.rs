@@ -138,11 +138,23 @@ impl Rpc for CheckMarker {
     type Reply = Option<String>;
 }
 
-#[derive(Serialize, Deserialize)]
+/// Returns whether the origin's bucket has the marker with this name, or why a read could not tell. An origin
+/// without a bucket returns `false`. Release 0.5.0 lacks it.
+pub(super) struct HasMarker;
+
+impl Rpc for HasMarker {
+    const ROUTE: Route = declare_route("/origin/store/has-marker");
+    type Request = u64;
+    type Reply = Result<bool, String>;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct NonceRequest {
     pub marker: u64,
     pub namespace: Namespace,
     pub name_hash: u64,
+    /// An earlier comparison has proved the sender's bucket. It is false after each start.
+    pub is_proved: bool,
 }
 
 /// Returns the nonce of another origin, as this origin's bucket has it. Fails unless that bucket has the marker.

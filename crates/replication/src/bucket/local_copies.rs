@@ -3,6 +3,7 @@
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use splitkey_admin_api::pack;
+use splitkey_catalog::state::FormatVersion;
 use splitkey_store::BlobRef;
 
 use super::unchecked_objects::{CHECK_CONCURRENCY, group_by_object};
@@ -42,10 +43,16 @@ impl Replicator {
         });
         let (groups, mut unstored, empty_blob) = grouping.await;
         stored.extend(empty_blob);
+        // A leader of release 0.5.0 ends a move without reading the objects back.
+        let needs_reading = state.get_format_version() < FormatVersion::EIGHTH;
         let mut results = futures::stream::iter(groups)
             .map(|(object, blobs)| async move {
                 anyhow::ensure!(!bucket.is_failing(), "the bucket does not answer");
-                Ok((self.examine_object(&object).await?, blobs))
+                let damaged = match needs_reading {
+                    true => self.verify_object(&object).await?,
+                    false => self.examine_object(&object).await?,
+                };
+                Ok((damaged, blobs))
             })
             .buffer_unordered(CHECK_CONCURRENCY);
         let mut outcome = Ok(());

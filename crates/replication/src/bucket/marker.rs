@@ -107,6 +107,16 @@ impl Replicator {
         self.read_marker_content(marker).await.map(drop)
     }
 
+    /// Returns `false` if this origin has no bucket, or one that has nothing of the site.
+    pub(super) async fn has_marker(&self, marker: u64) -> anyhow::Result<bool> {
+        match self.read_marker(marker).await {
+            Err(error) if error.is::<MissingMarker>() || self.0.bucket.bucket.is_none() => {
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
     /// Makes this cluster the owner of the bucket, unless it is a rehearsal.
     pub(super) async fn write_marker(&self, state: &CatalogState) -> anyhow::Result<()> {
         if let Some(identity) = get_site_identity(state) {

@@ -20,7 +20,7 @@ use splitkey_catalog::{
     },
 };
 use splitkey_link::rpc::RequestId;
-use splitkey_store::{BlobRef, BlobStore, Segment};
+use splitkey_store::{BlobRef, BlobStore, Segment, is_small};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -29,7 +29,11 @@ use super::{
     wrap_command,
     writer::{ObjectWriter, UploadScope},
 };
-use crate::{Replicator, admin::RequestError, peer_api::CheckMarker};
+use crate::{
+    Replicator,
+    admin::RequestError,
+    peer_api::{CheckMarker, HasMarker},
+};
 
 pub(super) const MOVE_SUBJECT: &str = "the location of the content";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -163,22 +167,25 @@ impl Replicator {
         Ok(summary.phase_version)
     }
 
-    /// Fails unless no other origin can read `marker` either. `error` is this origin's.
+    /// Fails unless every other origin finds `marker` absent too. `error` is this origin's.
     pub(super) async fn confirm_marker_loss(
         &self,
         marker: u64,
         error: &anyhow::Error,
     ) -> anyhow::Result<()> {
         for peer in self.list_peers() {
-            let request = self.0.control_client.invoke(CheckMarker, &peer, &marker);
-            match timeout(CHECK_TIMEOUT, request).await {
-                Ok(Ok(Some(_))) => {}
-                Ok(Ok(None)) => bail!(AccessError {
-                    origin: self.0.name.clone(),
-                    cause: format!("{error:#}")
-                }),
+            let request = self.0.control_client.invoke(HasMarker, &peer, &marker);
+            let (origin, cause) = match timeout(CHECK_TIMEOUT, request).await {
+                Ok(Ok(Ok(false))) => continue,
+                Ok(Ok(Ok(true))) => (self.0.name.clone(), format!("{error:#}")),
+                Ok(Ok(Err(cause))) => (peer.name, cause),
+                Ok(Err(error)) if error.is_unknown_route() => (
+                    peer.name,
+                    "it must be upgraded to confirm that the bucket is lost".into(),
+                ),
                 _ => bail!("{} does not answer", peer.name),
-            }
+            };
+            bail!(AccessError { origin, cause });
         }
         Ok(())
     }
@@ -411,7 +418,11 @@ impl Replicator {
     ) -> anyhow::Result<bool> {
         let listed_state = state.clone();
         let listing = self.run_blocking(move |_| {
-            Vec::from_iter(listed_state.get_bucket().iter_objects(0).map(|object| {
+            let bucket = listed_state.get_bucket();
+            // The pass has replaced every damaged blob that is retained.
+            let objects = (bucket.iter_objects(0))
+                .filter(|object| !object.members.iter().all(|blob| bucket.is_damaged(*blob)));
+            Vec::from_iter(objects.map(|object| {
                 (
                     object.name.id,
                     object.members.len() as u64,
@@ -432,13 +443,16 @@ impl Replicator {
                 async move {
                     let object = self.run_blocking(move |_| state.get_bucket().get_object(item.0));
                     let object = object.await.expect("the state has listed it");
-                    anyhow::Ok((item, self.verify_object(&object).await?.is_empty()))
+                    let is_intact = self.verify_object(&object).await?.is_empty();
+                    // The reading of a large blob stops at a damaged segment, whose record may end.
+                    let is_read = is_intact || object.members.iter().all(is_small);
+                    anyhow::Ok((item, is_intact, is_read))
                 }
             })
             .buffer_unordered(VERIFICATION_CONCURRENCY);
         let mut are_all_intact = true;
-        while let Some(((id, count, size), is_intact)) = results.try_next().await? {
-            verified.insert(id);
+        while let Some(((id, count, size), is_intact, is_read)) = results.try_next().await? {
+            verified.extend(is_read.then_some(id));
             are_all_intact &= is_intact;
             if let Some(progress) = &mut *progress.lock() {
                 progress.remaining_blob_count -= count;

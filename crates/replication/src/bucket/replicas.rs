@@ -43,6 +43,8 @@ pub(super) struct ReplicaCheck {
     verdict: Mutex<Verdict>,
     /// The duration of the last comparison, and why it gave no verdict. Held during a comparison.
     last_comparison: tokio::sync::Mutex<Option<(Range<Instant>, Option<String>)>>,
+    /// When an origin without a proof last compared. It may have been restarted with another bucket.
+    doubted_at: Mutex<Option<Instant>>,
 }
 
 impl ReplicaCheck {
@@ -74,6 +76,9 @@ impl ReplicaCheck {
 
 impl Replicator {
     pub(super) async fn read_nonce(&self, request: NonceRequest) -> anyhow::Result<Option<u64>> {
+        if !request.is_proved {
+            *self.0.bucket.replica_check.doubted_at.lock() = Some(Instant::now());
+        }
         let key = MetadataKey::Nonce(request.namespace, request.name_hash);
         let nonce = self.0.bucket.get_bucket()?.read_metadata(key).await?;
         if nonce.is_none() {
@@ -90,10 +95,11 @@ impl Replicator {
         }
         let identity = (state.get_cluster_identity()).context("the cluster has no identity yet")?;
         let name_hash = BlobRef::from_content(self.0.name.as_bytes()).hash.0;
-        let request = &NonceRequest {
+        let request = NonceRequest {
             marker,
             namespace: identity.into(),
             name_hash: u64::from_le_bytes(std::array::from_fn(|index| name_hash[index])),
+            is_proved: self.0.bucket.replica_check.is_proved(),
         };
         let (key, nonce) = (
             MetadataKey::Nonce(request.namespace, request.name_hash),
@@ -109,9 +115,17 @@ impl Replicator {
         let mut voters = self.list_peers();
         voters.retain(|peer| view.voter_sets.iter().any(|set| set.contains(&peer.name)));
         let mut replies = FuturesUnordered::from_iter(voters.iter().map(|peer| async move {
-            let reply = self.0.control_client.invoke(ReadNonce, peer, request);
-            let reply = timeout(REPLY_TIMEOUT, self.run_unless_silent(peer, reply));
-            match reply.await.ok()?.ok()? {
+            // The request must also reach a voter whose reply is not needed, since it may end that voter's proof.
+            let (replicator, recipient) = (self.clone(), peer.clone());
+            let reply = self.0.runtime.spawn(async move {
+                let reply = (replicator.0.control_client).invoke(ReadNonce, &recipient, &request);
+                timeout(
+                    REPLY_TIMEOUT,
+                    replicator.run_unless_silent(&recipient, reply),
+                )
+                .await
+            });
+            match reply.await.ok()?.ok()?.ok()? {
                 Ok(read_nonce) => Some((peer.name.clone(), read_nonce == Some(nonce))),
                 // Release 0.5.0 knows only that it has the marker.
                 Err(error) => error.is_unknown_route().then(|| (peer.name.clone(), true)),
@@ -148,7 +162,7 @@ impl Replicator {
         self.0.bucket.replica_check.check_not_refuted()
     }
 
-    /// Repeats the comparison if it has expired, or began before `earliest_start`.
+    /// Repeats the comparison if it has expired, or began before `earliest_start` or the last doubt.
     async fn check_proof(
         &self,
         state: &CatalogState,
@@ -157,6 +171,7 @@ impl Replicator {
         let marker = (state.get_bucket().get_summary().marker).context("the site has no bucket")?;
         let check = &self.0.bucket.replica_check;
         let is_proved = || matches!(*check.verdict.lock(), Verdict::Proved(own) if own == marker);
+        let earliest_start = earliest_start.max(*check.doubted_at.lock());
         let mut last_comparison = check.last_comparison.lock().await;
         let lifetime = match is_proved() {
             true => PROOF_LIFETIME,

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     Replicator,
     admin::RequestError,
-    peer_api::{CheckMarker, GetBucketUse, HasCachedSegments, ReadNonce},
+    peer_api::{CheckMarker, GetBucketUse, HasCachedSegments, HasMarker, ReadNonce},
 };
 
 fn convert_to_rejection(error: anyhow::Error) -> rpc::Rejection {
@@ -52,7 +52,7 @@ impl Replicator {
 
     pub(crate) fn create_bucket_routes(&self) -> Routes {
         let [reporter, mover, resumer, checker, user, cache] = [(); 6].map(|()| self.clone());
-        let [delegate, deleter, reader] = [(); 3].map(|()| self.clone());
+        let [delegate, deleter, reader, marker_reader] = [(); 4].map(|()| self.clone());
         Routes::default()
             .add_rpc(GetBucketReport, async move |_, ()| {
                 Ok(reporter.create_bucket_report())
@@ -82,6 +82,9 @@ impl Replicator {
                     .await
                     .err()
                     .map(|error| format!("{error:#}")))
+            })
+            .add_rpc(HasMarker, async move |_, marker| {
+                Ok((marker_reader.has_marker(marker).await).map_err(|error| format!("{error:#}")))
             })
             .add_rpc(ReadNonce, async move |_, request| {
                 Ok((reader.read_nonce(request).await).map_err(RequestError::from_transient)?)

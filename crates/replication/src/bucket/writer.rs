@@ -82,6 +82,9 @@ impl Replicator {
         &self,
         objects: Vec<StoredObject>,
     ) -> Result<(), RequestError> {
+        // The other origins may have moved to another bucket during the upload.
+        (self.check_shared_bucket(&self.get_applied_state()).await)
+            .map_err(RequestError::from_transient)?;
         let mut member_count = 0;
         let batches = Vec::from_iter(objects.chunk_by(|object, next| {
             member_count += object.members.len();
