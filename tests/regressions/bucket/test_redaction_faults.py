@@ -164,6 +164,7 @@ class UnconditionalDelayingHandler(FaultyRequestHandler):
 
 
 @pytest.mark.bug("X963")
+@pytest.mark.bug("X965", "--restart", xfail=True)
 def test_delayed_redaction_does_not_undo_a_deletion():
     """The takedown of the pack's last file deleted it, and a delayed PUT without `If-Match` brought that file back for good."""
     settings = ["publishing.audit_interval=10s"]
@@ -178,6 +179,8 @@ def test_delayed_redaction_does_not_undo_a_deletion():
         require_condition(wait_until(lambda: not server.find_keys(REMOVED), TIMEOUT, 0.5), "the content stays")
         run_checked(cluster, "takedown", "/secret")
         require_condition(wait_for_purge(server), "the content stays")
+        if "--restart" in ARGUMENTS:
+            cluster.restart_origins()
         if not IS_CONTROL:
             server.write_object(*proxy.delayed_puts[0])
         assert wait_until(lambda: not server.find_keys(SECRET), 45, 0.5)
