@@ -92,7 +92,7 @@ class Publisher(Writer):
     def commit_tree(self, tree: Tree, kind: str, command: str, *arguments: object) -> None:
         def commit() -> None:
             output = self.repeat_command(command, *arguments, program=self.random.choice(self.programs))
-            self.rollback_targets.append((re.findall(r"generation (\d+)", output)[-1], tree))
+            self.rollback_targets.append((re.findall(r"generation (\d+) confirmed", output)[-1], tree))
 
         self.history.record_write(self.register, tree, kind, commit)
 
