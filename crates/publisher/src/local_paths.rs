@@ -47,6 +47,17 @@ impl LocalPaths<'_> {
         (self.read_metadata(path)).is_err_and(|error| is_absence(&error))
     }
 
+    /// Tells whether `path` may exist, and no symlink leads to it.
+    pub fn is_reachable(&self, path: &CatalogPath) -> bool {
+        !self.lacks_path(path)
+            && !(path.iter_ancestors())
+                .take_while(|parent| parent != self.prefix)
+                .any(|parent| {
+                    self.read_metadata(&parent)
+                        .is_ok_and(|own| own.is_symlink())
+                })
+    }
+
     /// Returns those of `files` that have a hard link which `list` does not write. Unless a file was changed in
     /// place, the result is usually empty.
     pub fn find_unlisted_links<'a>(

@@ -106,7 +106,8 @@ impl Lists {
             let start = HistoryStart::LastPublish(describe_publish(root, prefix));
             let later = (planner.list_later_generations(prefix, start).await?).unwrap_or_default();
             self.log = (later.cluster).map(|cluster| ListLog::new(cluster, prefix, root));
-            (planner.add_undone_paths(&mut list, &later, self.log.as_ref())).await?;
+            let directory = self.bucket.is_none().then_some(source);
+            (planner.add_undone_paths(&mut list, &later, self.log.as_ref(), directory)).await?;
             if self.bucket.is_none() {
                 planner.add_hard_links(&mut list, source).await?;
             }
@@ -243,6 +244,9 @@ fn find_source_doubt(
     let ChangeList {
         written, removed, ..
     } = &itemized.changes;
+    if written.is_empty() && removed.is_empty() {
+        return Some("the list names no path, as with rsync's --quiet".into());
+    }
     if let Some(path) = written.iter().find(|path| source.lacks_path(path)) {
         return Some(format!("it lacks {path}, which rsync has listed"));
     }

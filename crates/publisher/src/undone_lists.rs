@@ -5,11 +5,17 @@ use std::{collections::BTreeSet, ops::Range};
 use splitkey_admin_api::publishing::{GenerationKind, HistoryStart, LaterGenerations, Scope};
 use splitkey_catalog::state::{CatalogPath, Content, Entry, Rejection};
 
-use super::{ChangeList, Planner, PublishError, Result, list_log::ListLog};
+use super::{
+    ChangeList, Planner, PublishError, Result, list_log::ListLog, local_paths::LocalPaths,
+};
 
 fn list_numbers(later: &LaterGenerations, kind: GenerationKind) -> BTreeSet<u64> {
     let generations = later.generations.iter().filter(|own| own.kind == kind);
     BTreeSet::from_iter(generations.map(|own| own.number))
+}
+
+fn is_permanent(entry: &Option<Entry>) -> bool {
+    entry.as_ref().is_some_and(|entry| entry.expiry.is_none())
 }
 
 /// Turns the error for a generation that has expired, up to `last_number`, into `None`.
@@ -33,34 +39,40 @@ impl Planner<'_> {
         list: &mut ChangeList,
         later: &LaterGenerations,
         log: Option<&ListLog>,
+        source: Option<&LocalPaths<'_>>,
     ) -> Result<()> {
         let prefix = &list.prefix.clone();
-        if let Some(log) = log.filter(|_| later.has_lost_history || !later.is_start_retained) {
-            for lost_numbers in &later.lost_generations {
-                let paths = self.list_lost_paths(log, lost_numbers).await?;
-                if !paths.is_empty() {
-                    let count = paths.len();
-                    print_diagnostic!(
-                        "also comparing {count} paths of lists that the site has lost"
-                    );
-                }
-                (paths.into_iter()).for_each(|path| list.insert_implied_path(path));
-            }
-        }
+        // The scan would publish what the directory has in place of an absent path's parent.
+        let is_reachable = |path: &CatalogPath| source.is_none_or(|own| own.is_reachable(path));
         let last_release = (list_numbers(later, GenerationKind::Release).pop_last()).unwrap_or(0);
         let rollbacks = list_numbers(later, GenerationKind::Rollback);
         let mut is_incomplete = later.has_lost_history || rollbacks.last() > Some(&last_release);
-        for &rollback in rollbacks.range(..last_release) {
-            match ignore_expired(self.list_reverted_paths(rollback, prefix).await, rollback)? {
+        // Newest first, so that what a later rollback has withdrawn does not count as removed.
+        for &rollback in rollbacks.range(..last_release).rev() {
+            match ignore_expired(self.list_reverted_paths(rollback, list).await, rollback)? {
                 Some(paths) if paths.is_empty() => {}
                 Some(paths) => {
                     let count = paths.len();
                     print_diagnostic!(
                         "also comparing the {count} paths that generation {rollback} has rolled back"
                     );
-                    (paths.into_iter()).for_each(|path| list.insert_implied_path(path));
+                    (paths.into_iter().filter(is_reachable))
+                        .for_each(|path| list.insert_implied_path(path));
                 }
                 None => is_incomplete = true,
+            }
+        }
+        if let Some(log) = log.filter(|_| later.has_lost_history || !later.is_start_retained) {
+            for lost_numbers in &later.lost_generations {
+                let paths = self.list_lost_paths(log, lost_numbers, list).await?;
+                if !paths.is_empty() {
+                    let count = paths.len();
+                    print_diagnostic!(
+                        "also comparing {count} paths of lists that the site has lost"
+                    );
+                }
+                (paths.into_iter().filter(is_reachable))
+                    .for_each(|path| list.insert_implied_path(path));
             }
         }
         if is_incomplete {
@@ -78,13 +90,16 @@ impl Planner<'_> {
         self,
         log: &ListLog,
         lost_numbers: &Range<u64>,
+        list: &ChangeList,
     ) -> Result<Vec<CatalogPath>> {
         let listings = log.read_last_listings().into_iter();
         let paths = Vec::from_iter(listings.filter_map(|(path, last)| {
             (!last.is_removal && lost_numbers.contains(&last.commit_number)).then_some(path)
         }));
         let restored_number = lost_numbers.start - 1;
-        let result = self.select_unwritten_paths(paths, restored_number).await;
+        let result = self
+            .select_unwritten_paths(paths, restored_number, list)
+            .await;
         Ok(ignore_expired(result, restored_number)?.unwrap_or_default())
     }
 
@@ -92,45 +107,58 @@ impl Planner<'_> {
     async fn list_reverted_paths(
         self,
         rollback: u64,
-        prefix: &CatalogPath,
+        list: &ChangeList,
     ) -> Result<Vec<CatalogPath>> {
         let scope = Scope::ChangedSince(rollback);
         let earlier = (self
             .session
-            .list_entries(rollback - 1, prefix.clone(), scope))
+            .list_entries(rollback - 1, list.prefix.clone(), scope))
         .await?;
         let paths = Vec::from_iter(
             (earlier.into_iter())
                 .filter_map(|(path, entry)| entry?.expiry.is_none().then_some(path)),
         );
-        self.select_unwritten_paths(paths, rollback).await
+        self.select_unwritten_paths(paths, rollback, list).await
     }
 
-    /// Omits those of `paths` that have been written since `generation`. It omits directories too, which a list
-    /// without removals cannot replace; one that is about to expire is the parent of other paths.
+    /// Omits those of `paths` that have been replaced or removed since `generation`, also with a parent, unless
+    /// `list` implies that path. It omits directories too, which a list without removals cannot replace; one
+    /// that is about to expire is the parent of other paths.
     async fn select_unwritten_paths(
         self,
-        paths: Vec<CatalogPath>,
+        mut paths: Vec<CatalogPath>,
         generation: u64,
+        list: &ChangeList,
     ) -> Result<Vec<CatalogPath>> {
+        let parents = BTreeSet::from_iter(paths.iter().flat_map(CatalogPath::iter_ancestors));
+        let compared = Vec::from_iter(paths.iter().cloned().chain(parents));
         let (earlier, current) = tokio::try_join!(
-            self.session.get_entries(generation, &paths),
-            self.session.get_entries(self.generation, &paths)
+            self.session.get_entries(generation, &compared),
+            self.session.get_entries(self.generation, &compared)
         )?;
-        let is_unwritten = |earlier: Option<Entry>, current: Option<Entry>| {
-            current.is_none_or(|current| {
-                (current.content != Content::Directory || current.expiry.is_some())
-                    && earlier == Some(current)
-            })
-        };
-        let paths = paths.into_iter().zip(earlier.into_iter().zip(current));
-        Ok(Vec::from_iter(paths.filter_map(
-            |(path, (earlier, current))| is_unwritten(earlier, current).then_some(path),
-        )))
+        let (mut changed, mut directories) = (BTreeSet::new(), BTreeSet::new());
+        for ((path, earlier), current) in compared.iter().zip(earlier).zip(current) {
+            let is_written = current.is_some() && current != earlier;
+            let is_removed = is_permanent(&earlier) && !is_permanent(&current);
+            let is_directory =
+                (current.as_ref()).is_some_and(|own| own.content == Content::Directory);
+            if is_directory && (is_written || is_permanent(&current)) {
+                directories.insert(path);
+            }
+            if (is_removed || (is_written && !is_directory)) && !list.implied.contains(path) {
+                changed.insert(path);
+            }
+        }
+        paths.retain(|path| {
+            !directories.contains(path)
+                && !changed.contains(path)
+                && !(path.iter_ancestors()).any(|parent| changed.contains(&parent))
+        });
+        Ok(paths)
     }
 
     /// Returns those of the published `paths` that a list in `log` has removed, and that a rollback or a restore
-    /// has brought back.
+    /// has brought back with their current content.
     pub(super) async fn select_returned_paths(
         self,
         paths: impl Iterator<Item = &CatalogPath>,
@@ -142,30 +170,42 @@ impl Planner<'_> {
             let last = listings.get(path).filter(|last| last.is_removal)?;
             Some((path, last.commit_number))
         }));
-        let mut returned = BTreeSet::new();
-        let Some(start) = removals.iter().map(|(_, number)| *number).min() else {
-            return Ok(returned);
+        let Some(first_number) = removals.iter().map(|(_, number)| *number).min() else {
+            return Ok(BTreeSet::new());
         };
-        let start = HistoryStart::Generation(start);
+        let start = HistoryStart::Generation(first_number);
         let later = (self.list_later_generations(prefix, start).await?).unwrap_or_default();
-        // The numbers of the removals that it can have undone, the generation before it, and whether that has a
-        // path which it has brought back.
+        // The numbers of the removals that it can have undone, the generation before it unless that is lost, and the
+        // generation that it has resulted in.
         let restores =
-            (later.lost_generations.iter()).map(|own| (own.clone(), own.start - 1, true));
+            (later.lost_generations.iter()).map(|own| (own.clone(), None, own.start - 1));
         let rollbacks = list_numbers(&later, GenerationKind::Rollback).into_iter();
-        let events = restores.chain(rollbacks.map(|number| (0..number, number - 1, false)));
-        for (numbers, generation, is_expected) in Vec::from_iter(events) {
-            let paths = Vec::from_iter(
-                (removals.iter())
-                    .filter(|(_, number)| numbers.contains(number))
-                    .map(|(path, _)| CatalogPath::clone(path)),
-            );
-            let result = self.session.get_entries(generation, &paths).await;
-            let entries = ignore_expired(result, generation)?.unwrap_or_default();
-            returned.extend(paths.into_iter().zip(entries).filter_map(|(path, entry)| {
-                (entry.is_some_and(|entry| entry.expiry.is_none()) == is_expected).then_some(path)
-            }));
+        let events = restores.chain(rollbacks.map(|number| (0..number, Some(number - 1), number)));
+        let events = events.filter(|(numbers, ..)| numbers.end > first_number);
+        // One event can bring a path back, and a later one give it other content.
+        let (mut returned, mut unwritten) = (BTreeSet::new(), BTreeSet::new());
+        let paths = Vec::from_iter(removals.iter().map(|(path, _)| CatalogPath::clone(path)));
+        let current = self.session.get_entries(self.generation, &paths).await?;
+        for (numbers, previous, generation) in Vec::from_iter(events) {
+            let read_entries = async {
+                let before = match previous {
+                    Some(previous) => self.session.get_entries(previous, &paths).await?,
+                    None => vec![None; paths.len()],
+                };
+                Ok((before, self.session.get_entries(generation, &paths).await?))
+            };
+            let (before, after) =
+                ignore_expired(read_entries.await, generation)?.unwrap_or_default();
+            for (index, (before, after)) in before.into_iter().zip(after).enumerate() {
+                let (path, number) = removals[index];
+                if numbers.contains(&number) && !is_permanent(&before) && is_permanent(&after) {
+                    returned.insert(path.clone());
+                }
+                if before != after && after == current[index] {
+                    unwritten.insert(path.clone());
+                }
+            }
         }
-        Ok(returned)
+        Ok(&returned & &unwritten)
     }
 }

@@ -39,8 +39,11 @@ def test_list_is_trusted_until_its_archive_changes(cluster, tmp_path):
     assert run_job(job)
 
     restore_site(cluster, cluster.directory / "backup")
+    # An empty list is never trusted, so each run has a new file.
+    write_files(tmp_path, {"after-restore": b"1"})
     assert not run_job(job)
     assert fetch_when_available(cluster, "/debian/index")[2] == b"22"
+    write_files(tmp_path, {"after-comparison": b"1"})
     assert run_job(job)
 
     blob_path = get_blob_path(cluster.origins[0], WITHDRAWN)
@@ -49,6 +52,7 @@ def test_list_is_trusted_until_its_archive_changes(cluster, tmp_path):
     content_hash = run_checked(cluster, "takedown", "--list").stdout.split()[0]
     assert wait_until(lambda: not blob_path.exists(), 60)
     run_checked(cluster, "takedown", "--lift", content_hash)
+    write_files(tmp_path, {"after-lift": b"1"})
     assert not run_job(job)
     assert get_response(cluster, "/debian/withdrawn")[2] == WITHDRAWN
     assert get_response_status(cluster, "/debian/security/a") == 200
