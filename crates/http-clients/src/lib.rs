@@ -24,7 +24,7 @@ pub use self::{
 pub const WGET_FIELD: &str = "splitkey-wget";
 /// The `If-None-Match` of `curl --etag-compare` without a saved tag.
 pub const EMPTY_ETAG: &[u8] = b"\"\"";
-/// Ends a quoted tag that matches no version. It shows that the client's copy is from the site, but may be cut.
+/// Ends a quoted tag that alone matches no version. It names the version of the client's copy, which may be cut.
 pub const PROVISIONAL_ETAG_SUFFIX: &[u8] = b"-provisional\"";
 
 /// Whether `curl --etag-compare` sends `value` because it has no tag of a complete download.

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use httpdate::HttpDate;
+use splitkey_http_clients::PROVISIONAL_ETAG_SUFFIX;
 
 use super::{
     Capabilities,
@@ -27,6 +28,8 @@ pub(super) struct Validators<'a> {
     pub ignores_copy_date: bool,
     /// The request's conditions are its client's own, and its range starts at the end of the content.
     pub is_copy_complete: bool,
+    /// The request's range starts at the end of the content, whoever has sent its conditions.
+    pub is_resumed_at_end: bool,
     /// The client would discard a response with `last_modified`, although its copy may be an earlier version.
     pub omits_date: bool,
 }
@@ -71,7 +74,7 @@ impl Validators<'_> {
         } else {
             iterate_etags(&request.if_none_match).any(|etag| {
                 etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag))
-            })
+            }) || (self.is_resumed_at_end && self.has_current_provisional_tag(request))
         }
     }
 
@@ -95,8 +98,17 @@ impl Validators<'_> {
         (has_own_conditions || !request.has_empty_tag())
             && !self.is_not_modified(request)
             && (request.if_modified_since.and_then(parse_date)).is_some_and(|date| {
-                date > self.last_modified || (date == self.last_modified && has_own_conditions)
+                date > self.last_modified
+                    || (date == self.last_modified
+                        && has_own_conditions
+                        && !self.has_current_provisional_tag(request))
             })
+    }
+
+    /// Whether the client's copy is of this version, although it may be truncated.
+    fn has_current_provisional_tag(&self, request: &Request) -> bool {
+        matches!(request.if_none_match[..], [[b'"', rest @ ..]]
+            if rest.strip_suffix(PROVISIONAL_ETAG_SUFFIX) == Some(self.etag))
     }
 
     /// Whether `If-Modified-Since` has the current version's date.

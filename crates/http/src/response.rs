@@ -160,8 +160,10 @@ impl Response {
     fn replace_trailer_with_provisional_tag(&mut self) {
         if let Some(field) = std::mem::take(&mut self.trailer).strip_suffix("\"\r\n") {
             (self.head).extend([field.as_bytes(), PROVISIONAL_ETAG_SUFFIX, b"\r\n"].concat());
-            // A cache that stored this tag would match it.
+            // A cache that stored this tag would match it, and give it to its other clients. `Vary` covers
+            // a cache that is configured to ignore `private`.
             self.is_private = true;
+            self.add_field("Vary", &[b"If-None-Match"]);
         }
     }
 

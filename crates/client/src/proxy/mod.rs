@@ -187,6 +187,7 @@ fn defer_etag(mut response: Response, has_trailer: bool) -> Response {
         });
         headers.extend(provisional.map(|value| (header::ETAG, value)));
         headers.append(header::CACHE_CONTROL, HeaderValue::from_static("private"));
+        headers.append(header::VARY, HeaderValue::from_static("If-None-Match"));
         return response;
     }
     headers.remove(header::CONTENT_LENGTH);

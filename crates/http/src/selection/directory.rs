@@ -135,6 +135,7 @@ impl Selection<'_> {
             ignores_copy_date: (self.client)
                 .intersects(Capabilities::COMPARES_SIZE | Capabilities::FOLLOWS_LINKS),
             is_copy_complete: false,
+            is_resumed_at_end: false,
             omits_date: !has_own_date,
         };
         self.respond_conditionally(&validators, |range_version| {

@@ -214,6 +214,7 @@ impl Selection<'_> {
                     >= self.state.get_earliest_commit_time(file.changed_at)
                 && self.get_resume_offset() != Some(file.blob.size),
             is_copy_complete: self.get_own_copy_size() == Some(file.blob.size),
+            is_resumed_at_end: self.get_resume_offset() == Some(file.blob.size),
             // `curl -z FILE` sends the time of its download, and compares the date of a 200 with that.
             // A client that repeats an earlier `Last-Modified` of the URL never sends a later date.
             omits_date: !has_copy_before(request, file.last_modified + 1)
