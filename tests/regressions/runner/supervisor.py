@@ -38,6 +38,8 @@ PYTEST_COMMAND = [
 ]
 # With one of these variables set, pytest computes the full difference of large values in a failed assertion.
 CI_VARIABLES = ("CI", "BUILD_NUMBER")
+# One pass does not show that an open bug is gone, because its trigger can miss. No other case is ever repeated.
+PASS_COUNT_OF_FIXED_BUG = 3
 
 
 class BugReproduced(pytest.fail.Exception):
@@ -100,7 +102,10 @@ def run_isolated(item):
 
 
 def pytest_pyfunc_call(pyfuncitem):
-    result = run_isolated(pyfuncitem)
+    marker = pyfuncitem.get_closest_marker("xfail")
+    for _ in range(PASS_COUNT_OF_FIXED_BUG if marker and marker.kwargs["strict"] else 1):
+        if (result := run_isolated(pyfuncitem)).returncode != PASS_STATUS:
+            break
     lines = [line[:400] for line in result.stdout.decode(errors="replace").splitlines()]
     print("\n".join(lines[-200:]))
     reason = next((line[1:].strip() for line in lines if line.startswith("E  ")), "")

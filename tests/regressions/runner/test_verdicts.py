@@ -19,6 +19,8 @@ CASES = {
     "open": ("xfail=True", "assert False", "XFAIL"),
     "open_with_fail": ("xfail=True", "pytest.fail('wrong')", "XFAIL"),
     "open_but_fixed": ("xfail=True", "assert True", "FAILED"),
+    "open_but_missed_once": ("xfail=True", "assert is_first_run('open')", "XFAIL"),
+    "regressed_once": ("", "assert not is_first_run('regressed')", "FAILED"),
     "open_race_passed": ("xfail=True, strict=False", "assert True", "XPASS"),
     "open_crashed": ("xfail=True, strict=False", "raise OSError", "FAILED"),
     "open_without_precondition": ("xfail=True", "require_condition(False, 'setup')", "FAILED"),
@@ -28,6 +30,9 @@ IMPORTS = """
 import pytest
 from regressions.support.case import ARGUMENTS, require_condition
 from regressions.support.programs import run_text_program
+def is_first_run(name):
+    with open(f"{__file__}.{name}", "a") as file:
+        return file.write("x") == file.tell()
 """
 
 
