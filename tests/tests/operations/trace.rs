@@ -92,16 +92,25 @@ fn server_timing_is_sent_only_on_request_and_repeats_nothing() -> Result<()> {
 #[test]
 fn distant_edge_shows_in_its_link_and_its_first_fill() -> Result<()> {
     let cluster = Cluster::start(1, 1)?;
-    cluster.publish_files(&[("small", &b"content"[..]), ("cold", &vec![7; 3 << 20])])?;
+    cluster.publish_files(&[("small", "content")])?;
     let _proxies = cluster.delay_paths_to_origins(&cluster.edges, ROUND_TRIP)?;
     let (edge, seconds) = (cluster.addresses[0], ROUND_TRIP.as_secs_f64());
     wait_until("the origin has measured the edge's distance", || {
         run_trace(&cluster, edge, "/small")
             .is_ok_and(|trace| get_part_seconds(&trace, "edge_origin_link") >= Some(2.9 * seconds))
     })?;
-    let trace = run_trace(&cluster, edge, "/cold")?;
-    assert_eq!(trace["fill"], "first");
-    // A slow repetition would move a part of the fill to `transfer`.
+    // The fill is inferred from the repetition, so one that takes a round trip can hide all of it.
+    const FILE_SIZE: usize = 3 << 20;
+    let mut trace = Value::Null;
+    for index in 0..5 {
+        let path = format!("/cold-{index}");
+        cluster.publish_files(&[(&path, vec![index; FILE_SIZE])])?;
+        trace = run_trace(&cluster, edge, &path)?;
+        assert_eq!(trace["fill"], "first");
+        if trace["repeat_bytes_per_second"].as_f64() > Some(FILE_SIZE as f64 / seconds) {
+            break;
+        }
+    }
     let body_seconds = ["cache_fill", "transfer"].map(|name| get_part_seconds(&trace, name));
     assert!(
         body_seconds[0] > Some(0.0) && body_seconds[0] > body_seconds[1].map(|time| time / 10.0)
