@@ -17,6 +17,11 @@ For release 0.5.0, each with the leader killed, an origin slowed and a region of
 8. Is the answer to question 2 the same in three alternating rounds, and with clients on other machines than their edges?
 9. Do the misses of the runs at a tenth of release day's size remain?
 
+For release 0.5.1. On one machine, wake-ups are cheaper and no network saturates.
+
+10. What do an origin's threads do on daily traffic, and why do requests get 503 at 300,000 a second (H803)? One region of four origins with half of the edges and rates answers both.
+11. With silent edges, what are the answers to questions 2 and 5 at full size, in rounds that alternate with release 0.5.0? Does a revocation reach 1,000 edges within 2 s?
+
 ## Set-up
 
 8 origins of 8 cores in two regions, 90 ms apart. 300 edges in 30 regions run two to a machine, with their clients on loopback. A third each are 20 ms from the first origins, 20 ms from the others, and 100 ms from those.
