@@ -38,6 +38,9 @@ pub type ClientStream = tokio_rustls::client::TlsStream<OutgoingSocket>;
 pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_TCP_KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(60))
+    .with_interval(Duration::from_secs(5));
 
 /// What a connection between nodes carries. The ALPN identifier holds the format's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,6 +142,22 @@ struct TlsConfigs {
     server: Arc<ServerConfig>,
     public_server: Arc<ServerConfig>,
     join_server: Arc<ServerConfig>,
+}
+
+pub(crate) struct TrustChanges {
+    reloads: watch::Receiver<Arc<TlsConfigs>>,
+    revocations: watch::Receiver<BTreeSet<String>>,
+}
+
+impl TrustChanges {
+    /// Returns after a reload or a revocation that no earlier call has reported. The [`Credentials`]
+    /// must still exist.
+    pub async fn wait_for_change(&mut self) {
+        tokio::select! {
+            _ = self.reloads.changed() => {}
+            _ = self.revocations.changed() => {}
+        }
+    }
 }
 
 impl Credentials {
@@ -290,6 +309,13 @@ impl Credentials {
         self.revoked_keys.subscribe()
     }
 
+    pub(crate) fn watch_trust(&self) -> TrustChanges {
+        TrustChanges {
+            reloads: self.configs.subscribe(),
+            revocations: self.subscribe_revocations(),
+        }
+    }
+
     /// Applies to the later connections to origins, and ends the open ones that it rejects.
     pub fn require_cluster(&self, requirement: ClusterRequirement) {
         (self.cluster_requirement)
@@ -338,14 +364,10 @@ impl Credentials {
         endpoint: &Endpoint,
         protocol: Protocol,
     ) {
-        let (mut reloads, mut revocations) =
-            (self.configs.subscribe(), self.subscribe_revocations());
+        let mut trust_changes = self.watch_trust();
         while !self.is_revoked(peer.role, &peer.name) {
             if self.trusts_issuer(&peer) {
-                tokio::select! {
-                    _ = reloads.changed() => {}
-                    _ = revocations.changed() => {}
-                }
+                trust_changes.wait_for_change().await;
                 continue;
             }
             // A relay link carries downloads, so it outlives a rotation if the same socket address
@@ -495,10 +517,7 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     // Bulk data waits in the sender's queues, where small responses can pass it, not in the kernel.
     SockRef::from(socket).set_tcp_notsent_lowat(256 << 10)?;
-    let keepalive = TcpKeepalive::new()
-        .with_time(Duration::from_secs(60))
-        .with_interval(Duration::from_secs(5));
-    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+    SockRef::from(socket).set_tcp_keepalive(&DEFAULT_TCP_KEEP_ALIVE)
 }
 
 #[cfg(test)]

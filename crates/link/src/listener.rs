@@ -55,7 +55,8 @@ impl NodeListener {
     ///
     /// `routes` serve [`Protocol::Http`] and [`Protocol::Fill`]. `handle_stream` takes [`Protocol::Relay`]
     /// streams from edges and [`Protocol::Consensus`] streams from origins. `is_revoked` is asked for each
-    /// connection and each request, and periodically for each open connection of `routes`.
+    /// connection and each request, and for each open connection of `routes`: periodically while it is
+    /// active, and at each [`Credentials::add_revocations`].
     pub async fn serve(
         self,
         routes: Routes,
@@ -69,9 +70,9 @@ impl NodeListener {
                 || is_revoked(peer)
         };
         let server = Arc::new(Server {
-            credentials: self.credentials,
+            credentials: self.credentials.clone(),
             join_server: routes.join_server.clone(),
-            rpc: Arc::new(RpcServer::new(routes, is_revoked)),
+            rpc: Arc::new(RpcServer::new(routes, self.credentials, is_revoked)),
             handle_stream: Box::new(handle_stream),
         });
         let mut handshakes = HandshakeLimiter(quick_cache::unsync::Cache::new(MAX_ADDRESS_COUNT));

@@ -1,13 +1,6 @@
 //! Fill connections, over real sockets.
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -76,7 +69,7 @@ struct Server {
     endpoint: Endpoint,
     /// Each response holds a permit until it is dropped.
     responses: Arc<Semaphore>,
-    is_revoked: Arc<AtomicBool>,
+    credentials: Credentials,
 }
 
 impl Server {
@@ -84,7 +77,7 @@ impl Server {
         let authority = Authority::generate()?;
         let credentials =
             authority.issue_parsed_credentials(Role::Edge, "server", Duration::from_hours(1))?;
-        let listener = NodeListener::bind(([127, 0, 0, 1], 0).into(), credentials)?;
+        let listener = NodeListener::bind(([127, 0, 0, 1], 0).into(), credentials.clone())?;
         let server = Self {
             authority,
             endpoint: Endpoint {
@@ -92,9 +85,9 @@ impl Server {
                 address: listener.local_addr()?.to_string(),
             },
             responses: Arc::new(Semaphore::new(PERMIT_COUNT as usize)),
-            is_revoked: Arc::default(),
+            credentials,
         };
-        let (permits, is_revoked) = (server.responses.clone(), server.is_revoked.clone());
+        let permits = server.responses.clone();
         let routes = Routes::default()
             .add_segment_handler(move |_, request| create_response(permits.clone(), request))
             .allow_padding()
@@ -103,7 +96,7 @@ impl Server {
                     .then_some(())
                     .ok_or((StatusCode::FORBIDDEN, String::new()))
             });
-        tokio::spawn(listener.serve(routes, move |_| is_revoked.load(SeqCst), |_, _, _| ()));
+        tokio::spawn(listener.serve(routes, |_| false, |_, _, _| ()));
         Ok(server)
     }
 
@@ -225,7 +218,7 @@ async fn only_an_authorized_edge_gets_a_response_until_it_is_revoked() -> Result
     }
     let client = server.create_client();
     let response = server.send_request(&client, request).await?;
-    server.is_revoked.store(true, SeqCst);
+    (server.credentials).add_revocations([Role::Edge.format_revocation_key("client")]);
     assert!(response.pieces.try_collect::<Vec<_>>().await.is_err());
     server.wait_until_responses_are_dropped().await;
     assert_eq!(

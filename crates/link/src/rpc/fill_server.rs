@@ -25,10 +25,8 @@ impl RpcServer {
         let serving = serve_connection(stream, &blocked_at, pacer, |request| {
             self.start_response(&connection, request)
         });
-        let is_stalled = || {
-            (blocked_at.lock()).is_some_and(|time| time.elapsed() > SEGMENT_ROUTE.limits.timeout)
-        };
-        self.supervise_connection(&connection, serving, is_stalled)
+        let get_stall_time = || (blocked_at.lock()).map(|time| time + SEGMENT_ROUTE.limits.timeout);
+        self.supervise_connection(&connection, serving, get_stall_time)
             .await
     }
 

@@ -16,13 +16,15 @@ use axum::{
 };
 use futures::{FutureExt, future::Shared};
 use http::{Request, StatusCode};
-use http_body_util::LengthLimitError;
+use http_body_util::{BodyExt, LengthLimitError};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
+pub use self::keep_alive::SilentRequest;
+use self::keep_alive::{PING_INTERVAL, PING_TIMEOUT, ProgressTimer};
 pub use self::request_id::RequestId;
 pub use self::route::{Limits, Rejection, Route, Routes, Rpc};
 pub(crate) use self::server::RpcServer;
@@ -132,7 +134,8 @@ fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
         .map_err(|error| Error::Transport(format!("malformed message: {error:?}")))
 }
 
-type Connection = Shared<oneshot::Receiver<Result<SendRequest<Body>, Error>>>;
+type Sender = (SendRequest<Body>, ProgressTimer);
+type Connection = Shared<oneshot::Receiver<Result<Sender, Error>>>;
 
 /// Keeps one HTTP/2 connection per peer, shared by its clones. Traffic that must not queue behind
 /// bulk transfers takes a client of its own. Callers set their own timeouts.
@@ -165,6 +168,19 @@ impl Client {
         self.call(endpoint, R::SERVER, &path, request).await
     }
 
+    /// Like [`Self::invoke`], for a long poll.
+    pub async fn invoke_silently<R: Rpc>(
+        &self,
+        _rpc: R,
+        endpoint: &Endpoint,
+        request: &R::Request,
+        silence: SilentRequest,
+    ) -> Result<R::Reply, Error> {
+        let path = R::ROUTE.format_path(self.credentials.identity().role);
+        let head = Request::post(path).extension(silence);
+        self.post_message(endpoint, R::SERVER, head, request).await
+    }
+
     /// Posts `message` to a handler that takes and returns [`Postcard`].
     pub async fn call<Reply: DeserializeOwned>(
         &self,
@@ -173,9 +189,18 @@ impl Client {
         path: &str,
         message: &impl Serialize,
     ) -> Result<Reply, Error> {
-        let request = Request::post(path)
-            .body(encode_body(message))
-            .map_err(Error::from_transport)?;
+        self.post_message(endpoint, role, Request::post(path), message)
+            .await
+    }
+
+    async fn post_message<Reply: DeserializeOwned>(
+        &self,
+        endpoint: &Endpoint,
+        role: Role,
+        head: http::request::Builder,
+        message: &impl Serialize,
+    ) -> Result<Reply, Error> {
+        let request = (head.body(encode_body(message))).map_err(Error::from_transport)?;
         decode_body(self.send(endpoint, role, request).await?.into_body(), role).await
     }
 
@@ -190,15 +215,19 @@ impl Client {
         *request.uri_mut() = format!("https://node{path}")
             .parse()
             .map_err(Error::from_transport)?;
-        let mut sender = self
+        let (mut sender, timer) = self
             .get_connection(endpoint, role)
             .await
             .map_err(Error::from_transport)??;
-        let response = sender
-            .send_request(request)
-            .await
-            .map_err(Error::from_transport)?
-            .map(Body::new);
+        let mut guard =
+            (timer.start_request(request.extensions().get())).map_err(Error::from_transport)?;
+        let response = (sender.send_request(request).await).map_err(Error::from_transport)?;
+        guard.has_response = true;
+        let hold_guard = move |error| {
+            let _guard = &guard;
+            error
+        };
+        let response = response.map(|body| Body::new(body.map_err(hold_guard)));
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -259,20 +288,19 @@ async fn open_connection(
     credentials: &Credentials,
     endpoint: &Endpoint,
     role: Role,
-) -> anyhow::Result<(
-    SendRequest<Body>,
-    impl Future<Output = hyper::Result<()>> + use<>,
-)> {
+) -> anyhow::Result<(Sender, impl Future<Output = hyper::Result<()>> + use<>)> {
     let mut stream = credentials.connect(endpoint, role, Protocol::Http).await?;
     stream.get_mut().0.enable_read_buffer();
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_SIZE));
-    Ok(http2::Builder::new(TokioExecutor::new())
-        .timer(keep_alive::ProgressTimer::new(stream.get_ref().0)?)
-        .keep_alive_interval(Duration::from_secs(2))
-        .keep_alive_timeout(Duration::from_secs(5))
+    let timer = ProgressTimer::new(stream.get_ref().0)?;
+    let (sender, driver) = http2::Builder::new(TokioExecutor::new())
+        .timer(timer.clone())
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PING_TIMEOUT)
         .initial_connection_window_size(64 << 20)
         .initial_stream_window_size(8 << 20)
         .max_frame_size(MAX_FRAME_SIZE)
         .handshake(TokioIo::new(stream))
-        .await?)
+        .await?;
+    Ok(((sender, timer), driver))
 }

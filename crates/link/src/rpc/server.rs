@@ -25,7 +25,10 @@ use hyper::body::{Frame, Incoming, SizeHint};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
-use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore},
+    time,
+};
 use tower::ServiceExt;
 
 use super::{
@@ -33,7 +36,7 @@ use super::{
     frame_meter::{FrameAccount, FrameMeter},
 };
 use crate::{
-    PeerIdentity, Rate, RateLimiter, Role, ServerStream, TaskQueue,
+    Credentials, PeerIdentity, Rate, RateLimiter, Role, ServerStream, TaskQueue,
     fill::{WriteLimiter, message::SegmentHandler},
     task_queue::spawn_task,
 };
@@ -53,12 +56,11 @@ const REFUSAL_RATE: Rate = Rate::new(200, 2000);
 /// request. This many may arrive before their requests reach the service.
 const MAX_FRAME_ALLOWANCE: u32 = 4 * MAX_REQUESTS_PER_CONNECTION;
 
-/// The period at which a connection is checked for a revocation and for stalled responses.
+/// The period at which an active connection is checked for a revocation and for stalled responses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// An edge's connection whose requests all wait in their handlers, as polls do, is checked at this period.
-const POLLING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A connection without requests is checked at this period, and before it reads again.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Any other is checked at this period, before it reads or writes again, and when trust changes.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The `route` label of the paths without a declaration.
 const UNDECLARED_LABEL: &str = "undeclared";
@@ -105,10 +107,7 @@ impl Account {
         }
         oldest.eviction_signal.notify_one();
         let permit = self.connections.clone().acquire_owned();
-        tokio::time::timeout(2 * POLLING_CHECK_INTERVAL, permit)
-            .await
-            .ok()?
-            .ok()
+        time::timeout(EVICTION_TIMEOUT, permit).await.ok()?.ok()
     }
 }
 
@@ -123,17 +122,17 @@ struct Activity {
 struct Exchange {
     timeout: Duration,
     /// `None` until the response has a head.
-    progressed_at: Mutex<Option<Instant>>,
+    progressed_at: Mutex<Option<time::Instant>>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Exchange {
     fn record_progress(&self) {
-        *self.progressed_at.lock() = Some(Instant::now());
+        *self.progressed_at.lock() = Some(time::Instant::now());
     }
 
-    fn is_stalled(&self) -> bool {
-        (self.progressed_at.lock()).is_some_and(|time| time.elapsed() > self.timeout)
+    fn get_stall_time(&self) -> Option<time::Instant> {
+        (self.progressed_at.lock()).map(|time| time + self.timeout)
     }
 }
 
@@ -155,29 +154,13 @@ impl Connection {
         *allowance = MAX_FRAME_ALLOWANCE.min(*allowance + frame_count);
     }
 
-    /// A request that has just arrived may have no exchange yet.
-    fn is_idle(&self) -> bool {
-        self.activity.request_time.lock().elapsed() >= CHECK_INTERVAL
-            && (self.exchanges.lock().iter()).all(|exchange| exchange.strong_count() == 0)
-    }
-
-    fn get_check_interval(&self) -> Duration {
-        let exchanges = Vec::from_iter(self.exchanges.lock().iter().filter_map(Weak::upgrade));
-        let is_polling = self.peer.role == Role::Edge
-            && !exchanges.is_empty()
-            && (exchanges.iter()).all(|exchange| exchange.progressed_at.lock().is_none())
-            && !self.is_paused();
-        if is_polling {
-            POLLING_CHECK_INTERVAL
-        } else {
-            CHECK_INTERVAL
-        }
-    }
-
-    fn has_stalled_response(&self) -> bool {
+    /// Returns when the first of its responses exceeds its route's timeout, unless it makes progress.
+    fn get_stall_time(&self) -> Option<time::Instant> {
         let mut exchanges = self.exchanges.lock();
         exchanges.retain(|exchange| exchange.strong_count() > 0);
-        (exchanges.iter().filter_map(Weak::upgrade)).any(|exchange| exchange.is_stalled())
+        (exchanges.iter().filter_map(Weak::upgrade))
+            .filter_map(|exchange| exchange.get_stall_time())
+            .min()
     }
 }
 
@@ -226,6 +209,7 @@ pub(crate) struct RpcServer {
     /// Gives an index of `entries`.
     paths: matchit::Router<usize>,
     entries: Vec<Entry>,
+    credentials: Credentials,
     is_revoked: Box<dyn Fn(&PeerIdentity) -> bool + Send + Sync>,
     /// Only the cluster's CA can add a key.
     accounts: Mutex<HashMap<AccountKey, Arc<Account>>>,
@@ -236,6 +220,7 @@ pub(crate) struct RpcServer {
 impl RpcServer {
     pub fn new(
         routes: Routes,
+        credentials: Credentials,
         is_revoked: impl Fn(&PeerIdentity) -> bool + Send + Sync + 'static,
     ) -> Self {
         let mut entries = Vec::new();
@@ -260,6 +245,7 @@ impl RpcServer {
             write_limiter: routes.write_limiter,
             paths,
             entries,
+            credentials,
             is_revoked: Box::new(is_revoked),
             accounts: Mutex::default(),
             edge_queue: OnceCell::new(),
@@ -362,19 +348,20 @@ impl RpcServer {
             .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
             .max_pending_accept_reset_streams(max_reset_count)
             .serve_connection(TokioIo::new(FrameMeter::new(stream, &*connection)), service);
-        self.supervise_connection(&connection, serving, || connection.has_stalled_response())
+        self.supervise_connection(&connection, serving, || connection.get_stall_time())
             .await
     }
 
-    /// Polls `serving` until it ends, its peer is revoked, it is evicted, or `is_stalled`.
+    /// Polls `serving` until it ends, its peer is revoked, it is evicted, or the time from
+    /// `get_stall_time` has passed.
     pub(super) async fn supervise_connection(
         &self,
         connection: &Connection,
         serving: impl Future<Output = impl Debug>,
-        is_stalled: impl Fn() -> bool,
+        get_stall_time: impl Fn() -> Option<time::Instant>,
     ) -> anyhow::Result<()> {
         let Connection { peer, activity, .. } = connection;
-        let mut serving = pin!(serving);
+        let (mut serving, mut trust_changes) = (pin!(serving), self.credentials.watch_trust());
         loop {
             // A paused connection is polled again after the next check.
             let mut is_paused = false;
@@ -386,34 +373,43 @@ impl RpcServer {
                     serving.as_mut().poll(context)
                 }
             });
-            let check_time =
-                crate::get_next_tick(connection.get_check_interval(), tokio::time::Instant::now());
-            if let Ok(result) = tokio::time::timeout_at(check_time, paced_serving).await {
+            let check_time = crate::get_next_tick(CHECK_INTERVAL, time::Instant::now());
+            if let Ok(result) = time::timeout_at(check_time, paced_serving).await {
                 tracing::debug!(peer = %peer.name, ?result, "link connection closed");
                 return Ok(());
             }
-            if !is_paused && connection.is_idle() {
+            self.check_connection(connection, get_stall_time())?;
+            if !is_paused {
+                let idle_time = crate::get_next_tick(IDLE_CHECK_INTERVAL, check_time);
+                let check_time = get_stall_time().map_or(idle_time, |time| idle_time.min(time));
                 // `serving` has this task's waker.
                 tokio::select! {
                     () = wait_for_wake_up() => {}
                     () = activity.eviction_signal.notified() => {}
-                    () = crate::wait_for_tick(IDLE_CHECK_INTERVAL) => {}
+                    () = trust_changes.wait_for_change() => {}
+                    () = time::sleep_until(check_time) => {}
                 }
+                self.check_connection(connection, get_stall_time())?;
             }
-            self.check_revocation(peer)?;
-            anyhow::ensure!(
-                !activity.is_evicted.load(Relaxed),
-                "{} {} has {MAX_CONNECTIONS_PER_EDGE} connections, and this one is idle",
-                peer.role,
-                peer.name
-            );
-            anyhow::ensure!(
-                !is_stalled(),
-                "a response to {} {} made no progress within its route's timeout",
-                peer.role,
-                peer.name
-            );
         }
+    }
+
+    fn check_connection(
+        &self,
+        Connection { peer, activity, .. }: &Connection,
+        stall_time: Option<time::Instant>,
+    ) -> anyhow::Result<()> {
+        let (role, name) = (peer.role, &peer.name);
+        self.check_revocation(peer)?;
+        anyhow::ensure!(
+            !activity.is_evicted.load(Relaxed),
+            "{role} {name} has {MAX_CONNECTIONS_PER_EDGE} connections, and this one is idle"
+        );
+        anyhow::ensure!(
+            stall_time.is_none_or(|stall_time| time::Instant::now() < stall_time),
+            "a response to {role} {name} made no progress within its route's timeout"
+        );
+        Ok(())
     }
 
     async fn answer_request(
@@ -491,7 +487,7 @@ impl RpcServer {
         connection.exchanges.lock().push(Arc::downgrade(&exchange));
         let mut request = request.map(|body| Limited::new(body, limits.max_request_size));
         request.extensions_mut().insert(connection.peer.clone());
-        let handling = tokio::time::timeout(limits.timeout, self.router.clone().oneshot(request));
+        let handling = time::timeout(limits.timeout, self.router.clone().oneshot(request));
         let Ok(response) =
             (handling.await).map_err(|_| create_timeout_rejection(limits.timeout))?;
         exchange.record_progress();
