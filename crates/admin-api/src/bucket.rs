@@ -130,7 +130,6 @@ impl StoreStatus {
     }
 }
 
-/// Release 0.4.0 lacks these requests.
 pub struct GetBucketReport;
 
 impl Rpc for GetBucketReport {

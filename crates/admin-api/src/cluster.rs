@@ -6,7 +6,7 @@ use splitkey_link::{
     rpc::{Limits, Route, Rpc},
 };
 
-/// Release 0.4.0 lacks it.
+/// Needs no quorum. Releases before 0.5.0 lack it.
 pub struct GetClusterStanding;
 
 impl Rpc for GetClusterStanding {

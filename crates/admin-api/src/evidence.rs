@@ -107,7 +107,7 @@ pub enum DnsState {
     NoUsableOrigin,
     ProbeFailed,
     CutsDownloads,
-    /// Only the status has it. A DNS server sends `Saturated`, which release 0.4.0 can decode.
+    /// Only the status has it. A DNS server sends `Saturated` instead.
     Slow,
 }
 

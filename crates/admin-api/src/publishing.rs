@@ -50,6 +50,14 @@ pub const SNAPSHOT_ROUTE: Route = Route {
     roles: &[Role::Admin],
     ..declare_route("/admin/publishing/snapshot")
 };
+/// Refused, because `publish`, `rollback`, `--delete-after` and `--if-generation` of release 0.4.0 depend on them, in
+/// that order. No request of a command states its release.
+pub const OUTDATED_ROUTES: [Route; 4] = [
+    GetLostBlobsAtEarlierPath::ROUTE,
+    declare_route("/admin/publishing/archives"),
+    declare_route("/admin/publishing/commit-time"),
+    declare_route("/admin/publishing/skipped-generations"),
+];
 /// How the description of a rollback starts, in every release.
 pub const ROLLBACK_DESCRIPTION: &str = "rollback to generation";
 /// The same for `hold --release`.
@@ -136,7 +144,7 @@ impl<R: Request> Rpc for Call<R> {
 
 #[derive(Serialize, Deserialize)]
 pub struct Capabilities {
-    /// Always `None`. Publishers of release 0.4.0 need the field.
+    /// Always `None`. Publishers of release 0.5.0 decode the field.
     pub upgrade_obstacle: Option<String>,
     /// The origin's Unix time in seconds.
     pub time: u64,
@@ -194,12 +202,14 @@ define_requests! {
     "stage": Stage { id: PublicationId, batch_index: usize, changes: Arc<[Change]> } -> u64;
     /// Returns the blobs to upload: those that this origin lacks, and the unconfirmed ones.
     "missing": FindMissing { blobs: Vec<BlobRef> } -> Vec<BlobRef>;
-    /// Counts the copies of the files at `paths`, or directly in them. Release 0.4.0 lacks it.
+    /// Counts the copies of the files at `paths`, or directly in them.
     "copies": CheckCopies { generation: u64, paths: Vec<CatalogPath> } -> CopyCheck;
     /// Like [`CheckCopies`], which counts the copies of silent voters. Release 0.5.0 lacks it.
     "strict-copies": CheckCopiesStrictly { generation: u64, paths: Vec<CatalogPath> } -> StrictCopyCheck;
     /// Like [`CheckCopies`], for the retained blobs that this origin lacks. Adds the unconfirmed ones.
-    "lost": GetLostBlobs {} -> Vec<BlobRef>;
+    "lost-blobs": GetLostBlobs {} -> Vec<BlobRef>;
+    /// [`GetLostBlobs`] for an origin of release 0.5.0. Later ones refuse it, as one of [`OUTDATED_ROUTES`].
+    "lost": GetLostBlobsAtEarlierPath {} -> Vec<BlobRef>;
     /// Waits until every responsive origin has stored the blobs of an open publication, or has failed to.
     "replicate": Replicate { id: PublicationId, timeout: Duration } -> ();
     /// Has the edges fetch the blobs of an open publication.
@@ -227,29 +237,22 @@ define_requests! {
     "paths": FindPaths { generation: u64, blobs: Vec<BlobRef>, after: CatalogPath } -> Vec<CatalogPath>;
     /// Returns the blobs that this origin lacks. With `should_repair`, it also schedules their repair.
     "absent": FindAbsent { blobs: Vec<BlobRef>, should_repair: bool } -> Vec<BlobRef>;
-    /// Returns the archives. It has the root only if that has been published.
-    "archives": GetArchives {} -> BTreeSet<CatalogPath>;
     "format": GetFormatVersion {} -> FormatVersion;
-    /// Returns the Unix time that a commit would get now, by the clocks of a majority.
-    "commit-time": GetCommitTime {} -> u64;
     /// Fails if full disks have left the logs only the space for removals.
     "log-space": CheckLogSpace {} -> ();
     /// Returns the paths that overlap `prefix` and were withdrawn as private after `generation`.
     "private-paths": GetPrivatePaths { generation: u64, prefix: CatalogPath } -> BTreeSet<CatalogPath>;
-    /// Counts the numbers between two generations that were skipped after a loss of history.
-    "skipped-generations": CountSkippedGenerations { first_generation: u64, last_generation: u64 } -> u64;
-    /// Origins of release 0.4.0 lack this request and the next three.
     "clock": GetClock {} -> CatalogClock;
     /// Returns every archive, the root included, as of `generation` or later.
     "last-publishes": GetLastPublishes { generation: u64 } -> BTreeMap<CatalogPath, Option<LastPublish>>;
     "archive-summaries": GetArchiveSummaries {} -> Vec<ArchiveSummary>;
     "generation-archives": GetGenerationArchives { generation: u64 } -> GenerationArchives;
-    /// Tells whether uploads go to a bucket. Release 0.4.0 lacks it.
+    /// Tells whether uploads go to a bucket.
     "writes-to-bucket": WritesToBucket {} -> bool;
     /// Tells whether every commit after `generation` is known not to overlap `prefix`. Without a prefix, any
-    /// commit counts. Origins of release 0.4.0 lack this request.
+    /// commit counts.
     "unchanged-since": IsUnchangedSince { generation: u64, prefix: Option<CatalogPath> } -> bool;
-    /// Like [`GetTakedowns`], as of `generation` or later. Origins of release 0.4.0 lack this request.
+    /// Like [`GetTakedowns`], as of `generation` or later.
     "takedowns-since": GetTakedownsSince { generation: u64 } -> BTreeSet<BlobRef>;
     /// Like `begin` and then [`Stage`] of the first batch, in one log entry. It needs catalog format 7.
     "begin-staged": BeginStaged { begin: BeginScoped, changes: Arc<[Change]> } -> u64;

@@ -136,7 +136,7 @@ impl EdgeWeights {
     }
 }
 
-/// Returns `None` if none of `origins` has both a quorum and this route, which release 0.4.0 lacks.
+/// Returns `None` if none of `origins` has a quorum.
 pub(crate) async fn fetch_roster(client: &rpc::Client, origins: &[Endpoint]) -> Option<Roster> {
     let mut replies = FuturesUnordered::from_iter(
         (origins.iter()).map(|origin| client.invoke(GetRoster, origin, &())),

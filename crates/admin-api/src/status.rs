@@ -47,7 +47,7 @@ pub struct SiteStatus {
     pub time: SystemTime,
     /// That of the most serious problem.
     pub severity: Severity,
-    /// `None` without a quorum, or while an origin runs release 0.4.0. If the origins belong to several
+    /// `None` without a quorum, or before catalog format 7. If the origins belong to several
     /// clusters, it is that of the one which replaces the others.
     #[serde(serialize_with = "serialize_identity")]
     pub identity: Option<ClusterIdentity>,
@@ -58,7 +58,7 @@ pub struct SiteStatus {
     /// The newest that a reachable origin has, with or without a quorum.
     pub latest_generation: Option<GenerationStatus>,
     pub held_prefixes: Vec<String>,
-    /// Parents first. Empty while every reachable origin runs release 0.4.0.
+    /// Parents first.
     pub archives: Vec<ArchiveAge>,
     pub lost_files: LostFiles,
     pub recent_requests: RequestCounts,
@@ -215,7 +215,7 @@ pub struct OriginStatus {
     pub catch_up: Option<CatchUpProgress>,
     pub unrepaired_blobs: Option<usize>,
     pub recent_requests: Option<RequestCounts>,
-    /// Empty if the origin is unreachable or runs release 0.4.0.
+    /// Empty if the origin is unreachable.
     pub disks: Vec<DiskStatus>,
     /// Why the blob store is unusable.
     pub disk_fault: Option<String>,
@@ -293,7 +293,7 @@ pub struct Reply {
     pub slow_origins: BTreeMap<String, Duration>,
     /// What edges say of slow origins, by edge name.
     pub edge_claims: BTreeMap<String, SlowOrigins>,
-    /// `None` if the origin is unreachable or runs release 0.4.0.
+    /// `None` if the origin is unreachable.
     pub storage: Option<StorageReport>,
     /// Like `storage`.
     pub bucket: Option<BucketReport>,

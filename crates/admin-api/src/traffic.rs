@@ -149,9 +149,6 @@ pub async fn collect_traffic(
             let request = client.invoke(GetTraffic, origin, &period);
             let reply = match tokio::time::timeout(REPLY_TIMEOUT, request).await {
                 Ok(Ok(reply)) => Ok(reply),
-                Ok(Err(error)) if error.is_unknown_route() => {
-                    Err("its release keeps no statistics".into())
-                }
                 Ok(Err(error @ rpc::Error::Status { .. })) => Err(error.to_string()),
                 Ok(Err(_)) | Err(_) => Err("it cannot be reached".into()),
             };

@@ -59,9 +59,8 @@ pub(crate) struct Monitor {
 struct Reply {
     time: Instant,
     fleet: FleetStatus,
-    /// Origins before release 0.4.0 send none.
+    /// `None` if that request has failed, as is `weights`.
     report: Option<SteeringReport>,
-    /// An origin of release 0.4.0 sends none.
     weights: Option<Arc<EdgeWeights>>,
 }
 

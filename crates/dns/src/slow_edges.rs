@@ -36,7 +36,6 @@ pub(crate) struct SlowEdgeExchange {
 }
 
 impl SlowEdgeExchange {
-    /// An origin of release 0.4.0 lacks the route, and so excludes no edge.
     pub async fn follow_origin(&self, client: &rpc::Client, origin: &Endpoint) {
         let mut findings = self.findings.subscribe();
         loop {

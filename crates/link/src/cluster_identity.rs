@@ -169,8 +169,7 @@ impl ExpectedCluster {
         }
     }
 
-    /// Returns the ALPN entry that follows the protocol's. The default has none, because release
-    /// 0.4.0 refuses a second entry.
+    /// Returns the ALPN entry that follows the protocol's. The default has none.
     pub fn encode_alpn(&self) -> Option<Vec<u8>> {
         let encoding = postcard::to_vec(self).expect("the type has a postcard encoding");
         (*self != Self::AnySite).then(|| [ALPN_PREFIX, &encoding].concat())

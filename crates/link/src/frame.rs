@@ -46,8 +46,7 @@ pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
 pub const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_mins(2);
 /// The least window of a pipeline: a response starts when fewer uncredited bytes are ahead of it.
 pub const PIPELINE_WINDOW: u64 = 512 << 10;
-/// Set in the value of each `Ping` of an edge. An origin of release 0.4.0 sends several kinds of
-/// frames only after a `Ping` with these bits.
+/// Set in the value of each `Ping` of an edge. Releases before 0.4.0 set only some of them.
 pub const RELEASE_PING_FLAGS: u64 = 1 << 63 | 1 << 62 | 1 << 59;
 /// Set in the value of a `Ping` on a wide-area link. The origin may answer with `Padding` too.
 pub const PADDING_PING_FLAG: u64 = 1 << 61;
@@ -56,10 +55,11 @@ pub const PACKING_PING_FLAG: u64 = 1 << 60;
 /// Set in the value of a `Ping` to ask for open descriptors and `DelayShutdown` frames.
 pub const OPEN_DESCRIPTOR_PING_FLAG: u64 = 1 << 58;
 
-/// Whether a `Ping` with `value` is from a release before 0.4.0, which sets only some of
-/// [`RELEASE_PING_FLAGS`].
+/// Whether a `Ping` with `value` is from a release before 0.5.0. That sets only some of [`RELEASE_PING_FLAGS`],
+/// or [`PACKING_PING_FLAG`] without [`OPEN_DESCRIPTOR_PING_FLAG`].
 pub fn is_outdated_ping(value: u64) -> bool {
     ![0, RELEASE_PING_FLAGS].contains(&(value & RELEASE_PING_FLAGS))
+        || value & (PACKING_PING_FLAG | OPEN_DESCRIPTOR_PING_FLAG) == PACKING_PING_FLAG
 }
 
 /// Names a descriptor: the remaining records of a long response, which any origin can tag.

@@ -65,7 +65,7 @@ pub use message_cipher::{MESSAGE_TAG_LENGTH, MessageCipher};
 pub use outgoing::OutgoingSocket;
 pub use rate::{Rate, RateLimiter};
 pub use relay_stream::RelayStream;
-pub use release::UPGRADE_INSTRUCTION;
+pub use release::{UPGRADE_INSTRUCTION, reject_outdated_peer};
 pub use resolver::{resolve_all_endpoints, resolve_endpoints};
 pub use rustls::Side;
 pub use size::deserialize_size;

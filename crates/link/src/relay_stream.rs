@@ -107,7 +107,7 @@ impl RelayStream {
         self.check_trust().map(|()| &*self.socket)
     }
 
-    /// Asks the origin for sealed records, before any other frame. Release 0.4.0 only sends a `Pong`.
+    /// Asks the origin for sealed records, before any other frame.
     pub fn request_sealed_records(&mut self) -> io::Result<()> {
         let mut frame = Vec::new();
         EdgeFrame::Ping(SEALING_PING).encode(LINK_ID, &mut frame);

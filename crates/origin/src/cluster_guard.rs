@@ -12,9 +12,8 @@ use splitkey_admin_api::cluster::{ClusterStanding, GetClusterStanding, RefusingN
 use splitkey_catalog::{Catalog, CatalogState};
 use splitkey_link::{
     ExpectedCluster, PeerIdentity, Role,
-    cluster_follower::messages::{
-        ClusterQuery, ClusterReport, HistoryId, MemberReport, PollCluster, PollMembers,
-    },
+    cluster_follower::messages::{ClusterQuery, ClusterReport, PollCluster, PollMembers},
+    reject_outdated_peer,
     rpc::{self, Rejection, Routes},
 };
 
@@ -62,13 +61,15 @@ pub fn create_cluster_routes(catalog: Catalog, admission: Admission) -> Routes {
         admission,
         refusing_nodes: Arc::default(),
     };
-    let (member_polls, standing_polls) = (polls.clone(), polls.clone());
+    let standing_polls = polls.clone();
     Routes::default()
         .add_rpc(PollCluster, async move |peer, query| {
             polls.answer_cluster_poll(&peer, query).await
         })
-        .add_rpc(PollMembers, async move |peer, known_version| {
-            member_polls.answer_member_poll(&peer, known_version).await
+        .add_rpc(PollMembers, async |peer, _| {
+            let rejection = reject_outdated_peer(&peer);
+            tracing::error!("{}", rejection.1);
+            Err(rejection)
         })
         .add_rpc(GetClusterStanding, async move |_, ()| {
             Ok(standing_polls.get_standing())
@@ -103,36 +104,10 @@ impl ClusterPolls {
         } else {
             self.refusing_nodes.lock().remove(&key);
         }
-        self.admit_report(peer, &report).await;
-        Ok(report)
-    }
-
-    async fn answer_member_poll(
-        &self,
-        peer: &PeerIdentity,
-        known_version: Option<u64>,
-    ) -> Result<MemberReport, Rejection> {
-        let result = (self.catalog).wait_for_cluster_report(&peer.expected_cluster, known_version);
-        let (report, state) = result.await.map_err(reject_as_unavailable)?;
-        check_peer_cluster(&state, peer)?;
-        check_revocation(&state, peer)?;
-        let report = MemberReport {
-            version: report.version,
-            members: report.members,
-            history: state.get_first_nonce().map(|first_nonce| HistoryId {
-                first_nonce,
-                loss_date: state.get_history_loss_date(),
-            }),
-        };
-        drop(state);
-        self.admit_report(peer, &report).await;
-        Ok(report)
-    }
-
-    async fn admit_report(&self, peer: &PeerIdentity, report: &impl serde::Serialize) {
         if peer.role == Role::Edge {
-            admit_reply(&self.admission, peer, rpc::estimate_wire_length(report)).await;
+            admit_reply(&self.admission, peer, rpc::estimate_wire_length(&report)).await;
         }
+        Ok(report)
     }
 
     fn get_standing(&self) -> ClusterStanding {

@@ -3,7 +3,7 @@
 //! Edges fill those responses from the successor, and may still do so after this process has sent its
 //! last tag and exited. So the pins last for `drain_timeout`. That of a blob that is taken down lasts
 //! only while a replaced process may read it. That process locks the whole file while it can still start
-//! responses (release 0.4.0 until it exits), and then [each blob](PinLocks) of a running one.
+//! responses, and then [each blob](PinLocks) of a running one.
 
 use std::{
     collections::{HashMap, HashSet},

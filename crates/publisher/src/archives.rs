@@ -6,8 +6,7 @@ use std::{
 };
 
 use splitkey_admin_api::publishing::{
-    GetArchives, GetFormatVersion, GetGenerationArchives, GetHistory, GetLastPublishes,
-    GetProvenances,
+    GetFormatVersion, GetGenerationArchives, GetHistory, GetLastPublishes,
 };
 use splitkey_catalog::state::{
     CatalogPath, Change, FormatVersion, GenerationArchives, LastPublish, sanitize_description,
@@ -73,29 +72,9 @@ impl Archives {
 
 impl Planner<'_> {
     pub(super) async fn list_archives(self) -> Result<Archives> {
-        let archives = match self
-            .session
-            .call(GetLastPublishes {
-                generation: self.generation,
-            })
-            .await
-        {
-            // An origin of release 0.4.0 knows no last publishes.
-            Err(error) if error.is_unknown_route() => {
-                let prefixes = self.session.call(GetArchives {}).await?.into_iter();
-                let create_publish = |prefix| LastPublish {
-                    time: 0,
-                    author: String::new(),
-                    prefix,
-                };
-                prefixes
-                    .map(|prefix| (prefix.clone(), Some(create_publish(prefix))))
-                    .collect()
-            }
-            result => (result?.into_iter())
-                .filter(|(prefix, last_publish)| !prefix.is_root() || last_publish.is_some())
-                .collect(),
-        };
+        let generation = self.generation;
+        let mut archives = self.session.call(GetLastPublishes { generation }).await?;
+        archives.retain(|prefix, last_publish| !prefix.is_root() || last_publish.is_some());
         Ok(Archives(archives))
     }
 
@@ -164,24 +143,7 @@ impl Planner<'_> {
         self,
         generation: u64,
     ) -> Result<GenerationArchives> {
-        match self
-            .session
-            .call(GetGenerationArchives { generation })
-            .await
-        {
-            // An origin of release 0.4.0 refuses a prefix unless it retains all of it.
-            Err(error) if error.is_unknown_route() => {
-                let request = GetProvenances {
-                    first_generation: generation,
-                };
-                let provenance = self.session.call(request).await?.remove(&generation);
-                Ok(GenerationArchives {
-                    published: provenance.and_then(|own| own.prefix.filter(|_| own.is_archive)),
-                    ..GenerationArchives::default()
-                })
-            }
-            result => result,
-        }
+        (self.session.call(GetGenerationArchives { generation })).await
     }
 
     /// Fails on a misspelt `prefix`: one that is absent, or that is no archive and is to be removed.
@@ -191,7 +153,7 @@ impl Planner<'_> {
         is_archive: bool,
     ) -> Result<Change> {
         if self.session.call(GetFormatVersion {}).await? < FormatVersion::SEVENTH {
-            let message = "this needs catalog format 7, which follows the upgrade of every origin from release 0.4.0";
+            let message = "this needs catalog format 7, which follows the upgrade of every origin";
             return Err(PublishError::InvalidRequest(message.into()));
         }
         self.find_entries(self.generation, std::slice::from_ref(prefix))

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use futures::StreamExt;
 use splitkey_admin_api::format::format_count;
 use splitkey_admin_api::publishing::{
-    BATCH_LENGTH, CheckCopies, CheckCopiesStrictly, GetLostBlobs, GetTakedowns, StrictCopyCheck,
+    BATCH_LENGTH, CheckCopies, CheckCopiesStrictly, StrictCopyCheck,
 };
 use splitkey_catalog::state::{CatalogPath, Change, Content};
 use splitkey_store::BlobRef;
@@ -64,13 +64,6 @@ impl Planner<'_> {
         );
         let mut replies = futures::stream::iter(requests).buffer_unordered(QUERY_CONCURRENCY);
         while let Some(reply) = replies.next().await {
-            if reply.as_ref().is_err_and(PublishError::is_unknown_route) {
-                // An origin of release 0.4.0 has only the losses that it has been told of.
-                let lost = self.session.call(GetLostBlobs {}).await?.into_iter();
-                let takedowns = self.session.call(GetTakedowns {}).await?;
-                (check.blobs_to_upload).extend(lost.filter(|blob| !takedowns.contains(blob)));
-                break;
-            }
             let reply = reply?;
             check.blobs_to_upload.extend(reply.blobs_to_upload);
             check.unproved_blobs.extend(reply.unproved_blobs);

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
 use splitkey_admin_api::publishing::{
-    CatalogClock, CountSkippedGenerations, GetClock, GetCommitTime, GetProvenances, GetTakedowns,
-    GetTakedownsSince, IsUnchangedSince, Scope,
+    CatalogClock, GetClock, GetTakedownsSince, IsUnchangedSince, Scope,
 };
 use splitkey_catalog::state::{CatalogPath, Content, Entry, Escaped};
 use splitkey_store::BlobRef;
@@ -46,13 +45,7 @@ pub struct Planner<'a> {
 impl Session {
     /// Returns what converts the deadlines of paths to Unix times.
     pub async fn read_clock(&self) -> Result<CatalogClock> {
-        match self.call(GetClock {}).await {
-            // The deadlines of an origin of release 0.4.0 are Unix times.
-            Err(error) if error.is_unknown_route() => Ok(CatalogClock::from_unix_time(
-                self.call(GetCommitTime {}).await?,
-            )),
-            result => result,
-        }
+        self.call(GetClock {}).await
     }
 }
 
@@ -72,50 +65,15 @@ impl Planner<'_> {
             generation: expected,
             prefix: prefix.cloned(),
         };
-        let is_unchanged = match self.session.call(request).await {
-            Err(error) if error.is_unknown_route() => {
-                self.has_only_disjoint_commits(expected, prefix).await?
-            }
-            result => expected < current && result?,
-        };
+        let is_unchanged = expected < current && self.session.call(request).await?;
         is_unchanged
             .then_some(())
             .ok_or(PublishError::Conflict { expected, current })
     }
 
-    /// Answers [`IsUnchangedSince`] from the retained generations of an origin of release 0.4.0.
-    async fn has_only_disjoint_commits(
-        self,
-        expected: u64,
-        prefix: Option<&CatalogPath>,
-    ) -> Result<bool> {
-        let current = self.generation;
-        let provenances = self
-            .session
-            .call(GetProvenances {
-                first_generation: expected,
-            })
-            .await?;
-        let disjoint_count = (provenances.iter())
-            .filter(|&(&number, later)| {
-                expected < number && number <= current && !later.overlaps(prefix)
-            })
-            .count() as u64;
-        let request = CountSkippedGenerations {
-            first_generation: expected,
-            last_generation: current,
-        };
-        let skipped_count = self.session.call(request).await?;
-        Ok(prefix.is_some()
-            && current.checked_sub(expected) == Some(disjoint_count + skipped_count))
-    }
-
     pub(super) async fn list_takedowns(self) -> Result<BTreeSet<BlobRef>> {
         let generation = self.generation;
-        match self.session.call(GetTakedownsSince { generation }).await {
-            Err(error) if error.is_unknown_route() => self.session.call(GetTakedowns {}).await,
-            result => result,
-        }
+        self.session.call(GetTakedownsSince { generation }).await
     }
 
     /// Fails if any of `paths` is absent.

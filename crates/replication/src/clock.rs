@@ -60,7 +60,7 @@ fn compute_bounds(view: &ClusterView, readings: &[(&str, u64)]) -> Option<TimeBo
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct ClockReading {
     wall: u64,
-    /// Equals `wall`. Origins of release 0.4.0 need the field.
+    /// Equals `wall`. Origins of release 0.5.0 decode the field.
     steady: u64,
 }
 

@@ -27,7 +27,7 @@ pub(super) const PACK_ROUTE: Route = declare_route("/origin/publishing/pack");
 /// Takes a segment and returns its verified stream.
 pub(super) const SEGMENT_ROUTE: Route = declare_route("/origin/publishing/segment");
 
-/// Takes a [`RangeRequest`] and returns its verified stream, within the uplink cap. Release 0.4.0 lacks it.
+/// Takes a [`RangeRequest`] and returns its verified stream, within the uplink cap.
 pub(super) const RANGE_ROUTE: Route = declare_route("/origin/publishing/range");
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +50,7 @@ impl Rpc for StoreBlobs {
     type Reply = Vec<BlobRef>;
 }
 
-/// Like [`StoreBlobs`], with the content of some of them. Release 0.4.0 lacks it.
+/// Like [`StoreBlobs`], with the content of some of them.
 pub(super) struct PushBlobs;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ impl Rpc for ExamineStore {
 }
 
 /// Returns the blobs that the origin serves from other origins' copies, or only those among the given
-/// ones. Release 0.4.0 lacks it.
+/// ones.
 pub(super) struct GetHolds;
 
 impl Rpc for GetHolds {
@@ -104,7 +104,7 @@ impl Rpc for GetHolds {
     type Reply = FxHashSet<BlobRef>;
 }
 
-/// Names all blobs that the sender serves from other origins' copies. Release 0.4.0 lacks it.
+/// Names all blobs that the sender serves from other origins' copies.
 pub(super) struct HoldBlobs;
 
 impl Rpc for HoldBlobs {

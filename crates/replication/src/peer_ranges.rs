@@ -15,7 +15,7 @@ use super::{
     Replicator,
     admin::RequestError,
     metrics::{REMOTE_READ_BYTES, SENT_BYTES},
-    peer_api::{RANGE_ROUTE, RangeRequest, SEGMENT_ROUTE},
+    peer_api::{RANGE_ROUTE, RangeRequest},
 };
 
 /// The budget of an origin's uplink.
@@ -106,25 +106,8 @@ impl Replicator {
             &self.0.exchange,
             Segment::from_offset(request.blob, request.range.start),
         );
-        let (range, encoded) = match exchange
-            .request_content(peer, RANGE_ROUTE, request, segment)
-            .await
-        {
-            // Release 0.4.0 lacks the route.
-            Err(error)
-                if error
-                    .downcast_ref()
-                    .is_some_and(rpc::Error::is_unknown_route) =>
-            {
-                (
-                    segment.range(),
-                    exchange
-                        .request_content(peer, SEGMENT_ROUTE, &segment, segment)
-                        .await?,
-                )
-            }
-            result => (request.range.clone(), result?),
-        };
+        let encoded = (exchange.request_content(peer, RANGE_ROUTE, request, segment)).await?;
+        let range = request.range.clone();
         let length = range.end - range.start;
         let verified = VerifiedSegment::decode_range(segment, range, &encoded)
             .with_context(|| format!("{} sent content that does not match its hash", peer.name))?;

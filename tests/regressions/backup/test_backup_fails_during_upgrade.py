@@ -1,8 +1,8 @@
-"""BAK-1, PUB-22: while one origin runs 0.4.0, `backup` fails whenever that origin answers first, and tries no other.
+"""BAK-1, PUB-22: while one origin runs 0.5.0, `backup` fails whenever that origin answers first, and tries no other.
 
 --control upgrades all three origins.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import pytest
@@ -14,7 +14,7 @@ from regressions.support.commands import install_binary, run_checked
 
 @pytest.mark.bug("B23")
 def test_backup_fails_during_upgrade():
-    with Cluster(origin_count=3, binary=get_release_binary("SPLITKEY_0_4")) as cluster:
+    with Cluster(origin_count=3, binary=get_release_binary("SPLITKEY_0_5")) as cluster:
         install_binary(cluster, BINARY)
         for origin in cluster.origins[0 if IS_CONTROL else 1 :]:
             run_checked(cluster, "restart", config=origin["config"])

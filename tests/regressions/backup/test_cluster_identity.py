@@ -34,7 +34,7 @@ from regressions.support.waiting import wait_until
 
 @pytest.mark.bug("W7")
 def test_rehearsal_at_a_members_address_serves_no_edge_and_no_publisher():
-    """The machine was never removed, so every configuration lists it. One edge is new, and one runs release 0.4.0."""
+    """The machine was never removed, so every configuration lists it. One edge is new, and one runs release 0.5.0."""
     with ConsensusCluster(3, 3) as cluster:
         spare = cluster.origins[2]
         _, new_edge, old_edge = cluster.edges
@@ -47,7 +47,7 @@ def test_rehearsal_at_a_members_address_serves_no_edge_and_no_publisher():
         start_nodes(cluster, [spare])
 
         restart_edge(cluster, new_edge, erases_disk=True)
-        install_binary(cluster, get_release_binary("SPLITKEY_0_4"))
+        install_binary(cluster, get_release_binary("SPLITKEY_0_5"))
         restart_edge(cluster, old_edge, erases_disk=True)
         cluster.wait_until_ready(old_edge)
         install_binary(cluster, BINARY)
@@ -239,11 +239,12 @@ def test_upgraded_site_gets_an_identity_and_refuses_its_old_disks():
         for origin in cluster.origins:
             shutil.copytree(origin["data_directory"], cluster.directory / origin["name"])
         start_nodes(cluster, cluster.origins)
-        install_binary(cluster, BINARY)
-        for node in [edge, *cluster.origins] if "--edges-first" in ARGUMENTS else [*cluster.origins, edge]:
-            run_checked(cluster, "restart", config=node["config"])
-            publish_package(cluster, node["name"].encode())
-            wait_for_content(cluster, node["name"].encode())
+        for binary in (get_release_binary("SPLITKEY_0_5"), BINARY):
+            install_binary(cluster, binary)
+            for node in [edge, *cluster.origins] if "--edges-first" in ARGUMENTS else [*cluster.origins, edge]:
+                run_checked(cluster, "restart", config=node["config"])
+                publish_package(cluster, node["name"].encode())
+                wait_for_content(cluster, node["name"].encode())
         wait_for_record(edge)
 
         install_binary(cluster, old_binary)

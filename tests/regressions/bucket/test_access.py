@@ -44,7 +44,7 @@ def test_https_endpoint_needs_its_ca_and_a_key_file_may_have_a_bom_and_crlf(tmp_
 def test_publisher_of_the_previous_release_uploads_to_the_bucket():
     files = {"small": b"small", "image": create_content("image", 65 * MIB)}
     with S3Server() as server, BucketCluster(server, 1) as cluster:
-        install_binary(cluster, get_release_binary("SPLITKEY_0_4"))
+        install_binary(cluster, get_release_binary("SPLITKEY_0_5"))
         cluster.publish_files(files)
         assert "uploaded 0 blobs" in cluster.publish_files(files).output
         cluster.check_files(files)

@@ -1,11 +1,11 @@
-"""K7, OPS-1: two simultaneous `restart` commands that upgrade 0.4.0 origins end the quorum.
+"""K7, OPS-1: two simultaneous `restart` commands that upgrade 0.5.0 origins end the quorum.
 
 Trigger: of five voters one is down, and two are restarted in place at once.
 Expected: one restart is refused or waits, and the site goes on serving.
 Got: both proceed. Every request is then refused until the fifth origin returns.
 --control runs this release on all origins from the start.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import time
@@ -21,7 +21,7 @@ from regressions.support.http_client import fetch_when_available
 
 @pytest.mark.bug("H8")
 def test_concurrent_upgrades_end_quorum():
-    with Cluster(origin_count=5, binary=BINARY if IS_CONTROL else get_release_binary("SPLITKEY_0_4")) as cluster:
+    with Cluster(origin_count=5, binary=BINARY if IS_CONTROL else get_release_binary("SPLITKEY_0_5")) as cluster:
         cluster.kill_node(cluster.origins[4])
         time.sleep(3)
         install_binary(cluster, BINARY)

@@ -1,6 +1,6 @@
-"""REP-5: while one origin runs release 0.4.0, a delayed `settings` request undoes a later one.
+"""REP-5: while one origin runs release 0.5.0, a delayed `settings` request undoes a later one.
 
-Trigger: two of three origins are upgraded from $SPLITKEY_0_4. A proxy holds back one `settings` request until a second
+Trigger: two of three origins are upgraded from $SPLITKEY_0_5. A proxy holds back one `settings` request until a second
 command has been confirmed.
 
 Expected: the second command's settings remain.
@@ -8,7 +8,7 @@ Got: the first command's.
 
 --control upgrades all three origins.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import contextlib
@@ -45,7 +45,7 @@ def test_delayed_settings_during_upgrade():
                         is_released.wait()
                     destination.sendall(data)
 
-    with ConsensusCluster(3, 1, binary=Path(os.environ["SPLITKEY_0_4"]).resolve()) as cluster:
+    with ConsensusCluster(3, 1, binary=Path(os.environ["SPLITKEY_0_5"]).resolve()) as cluster:
         cluster.program = BINARY
         for origin in cluster.origins[: 3 if IS_CONTROL else 2]:
             cluster.kill_node(origin)

@@ -4,7 +4,7 @@ Trigger: one origin of three is stopped for its upgrade. The others confirm a pu
 without them, and a newer tree is published. A job is then repeated with the lost number as its `--if-generation`.
 Expected: exit 3. Got: the newer tree has that number, so the job exits with 0 and replaces it.
 
---old-survivor also starts one of the lost origins again, with release 0.4.0 and an empty disk. It is upgraded if
+--old-survivor also starts one of the lost origins again, with release 0.5.0 and an empty disk. It is upgraded if
 `recover` asks for that.
 --control removes the lost origins before that publish, which raises the catalog format.
 """
@@ -36,7 +36,7 @@ def test_forced_recovery_during_upgrade_reuses_generation():
             cluster.kill_node(origin)
         if "--old-survivor" in ARGUMENTS and not IS_CONTROL:
             shutil.rmtree(lost_origins[-1]["data_directory"])
-            install_binary(cluster, get_release_binary("SPLITKEY_0_4"))
+            install_binary(cluster, get_release_binary("SPLITKEY_0_5"))
             cluster.start_node(lost_origins[-1])
             lost_names.pop()
         upgrade_edges(cluster, BINARY)

@@ -1,6 +1,6 @@
-"""K30 (REP-3, UPG-2): an origin of release 0.4.0 with an old disk gets a vote in a cluster of a later catalog format.
+"""K30 (REP-3, UPG-2): an origin of release 0.5.0 with an old disk gets a vote in a cluster of a later catalog format.
 
-Trigger: three origins are upgraded from $SPLITKEY_0_4 and publish. All crash, and origin-2 returns with its earlier
+Trigger: three origins are upgraded from $SPLITKEY_0_5 and publish. All crash, and origin-2 returns with its earlier
 disk and binary.
 
 Expected: it gets no vote, as when it returns to a running cluster, or it serves.
@@ -8,7 +8,7 @@ Got: the recovery makes it a voter, and it never becomes ready.
 
 --control starts the earlier disk with the current binary.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import os
@@ -26,7 +26,7 @@ from regressions.support.waiting import wait_until
 
 @pytest.mark.bug("H31")
 def test_previous_release_becomes_voter():
-    PREVIOUS_BINARY = Path(os.environ["SPLITKEY_0_4"]).resolve()
+    PREVIOUS_BINARY = Path(os.environ["SPLITKEY_0_5"]).resolve()
 
     with ConsensusCluster(3, 1, binary=PREVIOUS_BINARY) as cluster:
         *upgraded, reverted = cluster.origins
@@ -39,7 +39,7 @@ def test_previous_release_becomes_voter():
         cluster.restart_origins()
         catalog_directory = Path(upgraded[0]["data_directory"], "catalog")
         require_condition(
-            wait_until(lambda: any(catalog_directory.glob("FORMAT-splitkey-catalog-[7-9]")), 20),
+            wait_until(lambda: any(catalog_directory.glob("FORMAT-splitkey-catalog-[89]")), 20),
             "the catalog format was not raised",
         )
         cluster.publish_files({"file": b"new"})

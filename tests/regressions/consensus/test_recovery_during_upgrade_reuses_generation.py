@@ -1,10 +1,10 @@
 """REP-4, PUB-3: a generation is confirmed at most once, and `--if-generation` never undoes a later publish.
 
-Two of three origins are upgraded from 0.4.0 when the majority is lost. The upgraded survivor recovers with
+Two of three origins are upgraded from 0.5.0 when the majority is lost. The upgraded survivor recovers with
 `--accept-data-loss`, and confirms the lost generation's number again. A delayed job with `--if-generation` of the lost
 generation then undoes that publish. `--control` upgrades the third origin first.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import time
@@ -19,7 +19,7 @@ from regressions.support.http_client import fetch_when_available
 
 @pytest.mark.bug("L44")
 def test_recovery_during_upgrade_reuses_generation():
-    with Cluster(origin_count=3, binary=get_release_binary("SPLITKEY_0_4")) as cluster:
+    with Cluster(origin_count=3, binary=get_release_binary("SPLITKEY_0_5")) as cluster:
         survivor, *lost_origins = cluster.origins
         install_binary(cluster, BINARY)
         for origin in cluster.origins[: 3 if IS_CONTROL else 2]:

@@ -1,9 +1,9 @@
 """AVL-1: neither a restart in place nor a CA rotation loses a download.
 
-A site is upgraded in place from 0.4.0 during a download of an uncached file, and its CA is then rotated. The replaced
+A site is upgraded in place from 0.5.0 during a download of an uncached file, and its CA is then rotated. The replaced
 edge process keeps its old credential, so after `finish` it cannot fill. `--control` leaves the rotation out.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import time
@@ -18,7 +18,7 @@ from regressions.support.http_client import SlowDownload, fetch_path
 
 @pytest.mark.bug("H130")
 def test_rotation_after_upgrade_stalls_downloads():
-    with Cluster(origin_count=3, binary=get_release_binary("SPLITKEY_0_4")) as cluster:
+    with Cluster(origin_count=3, binary=get_release_binary("SPLITKEY_0_5")) as cluster:
         content, nodes = create_content("image", 60 * MIB), cluster.origins + cluster.edges
         cluster.publish_files({"image": content})
         download = SlowDownload(cluster, cluster.edges[0], "/image", content)

@@ -123,15 +123,12 @@ def read_first_connections(log):
         return "".join(line for line in file if "connected for the first time" in line)
 
 
-def test_edges_and_dns_of_release_0_4_honour_a_drain():
-    with Cluster(origin_count=3, edge_count=3, binary=get_release_binary("SPLITKEY_0_4")) as cluster:
+def test_edges_and_dns_of_release_0_5_honour_a_drain():
+    with Cluster(origin_count=3, edge_count=3, binary=get_release_binary("SPLITKEY_0_5")) as cluster:
         server, name = start_steering(cluster), cluster.edges[0]["name"]
         install_binary(cluster, BINARY)
         for origin in cluster.origins:
             assert [edge["state"] for edge in list_edges(cluster).values()] == ["up"] * 3
-            if origin is cluster.origins[0]:
-                result = cluster.run_command("edges drain", name)
-                assert result.returncode == 1 and "upgrade every origin" in result.stderr, result.output
             run_checked(cluster, "restart", config=origin["config"])
         run_checked(cluster, "edges drain", name)
         server.wait_for_edges(cluster.edges[1:])

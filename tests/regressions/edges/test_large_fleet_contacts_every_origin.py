@@ -3,7 +3,7 @@
 Trigger: 7 origins and 3 edges, which count as a large fleet.
 Expected: each edge links to 4 origins and has 3 contacts, and yet every origin sees every edge, a revocation and a
 block reach all edges, a digest download works with any origin's token, and the edges follow when their origins die.
-With --previous-release, the last three origins run release 0.4.0, which neither forwards nor takes forwarded heartbeats.
+With --previous-release, the last three origins run release 0.5.0.
 """
 
 import os
@@ -36,7 +36,7 @@ def test_large_fleet_contacts_every_origin():
             assert set(count_edges(origins)) == {edge_count}
             time.sleep(0.5)
 
-    binary = os.environ["SPLITKEY_0_4"] if is_mixed else BINARY
+    binary = os.environ["SPLITKEY_0_5"] if is_mixed else BINARY
     with Cluster(7, 3, ["concentrate_load=true", "workers=8"], ["relay.workers=1"], binary=binary) as cluster:
         install_binary(cluster, BINARY)
         for origin in cluster.origins[:4] if is_mixed else []:

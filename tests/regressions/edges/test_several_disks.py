@@ -112,6 +112,8 @@ def test_disks_share_new_content_by_size_and_keep_the_cache_of_release_0_4():
         store_files(cluster, old_files, [first])
         second.mkdir()
         add_disk(edge, second, "3 GiB")
+        install_binary(cluster, get_release_binary("SPLITKEY_0_5"))
+        run_checked(cluster, "restart", config=cluster.origins[0]["config"])
         install_binary(cluster, BINARY)
         run_checked(cluster, "restart", config=edge["config"])
         wait_for_disks(cluster, first, second)

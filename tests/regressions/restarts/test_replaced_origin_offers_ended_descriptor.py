@@ -4,10 +4,10 @@ Trigger: origin 0 restarts in place during a long download, and its replaced pro
 The long download finishes, and 25 s later origin 1 restarts.
 Expected: `splitkey_origin_descriptors` stays 0. Got: the replaced process, which hears of no end, gives its copy to origin
 1's new process, where it stays for up to 10 minutes.
---upgrade begins with release 0.4.0, and needs `$SPLITKEY_0_4`. --crash kills origin 0's new process and starts it again.
+--upgrade begins with release 0.5.0, and needs `$SPLITKEY_0_5`. --crash kills origin 0's new process and starts it again.
 --control starts no passthrough response, so the replaced process exits.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import os
@@ -36,7 +36,7 @@ def restart_origin(cluster, index):
 def test_replaced_origin_offers_ended_descriptor():
     files = {"/image.iso": create_content("image", 128 * MIB), "/layer": create_content("layer", 30 * MIB)}
 
-    initial_binary = os.path.abspath(os.environ["SPLITKEY_0_4"]) if "--upgrade" in ARGUMENTS else BINARY
+    initial_binary = os.path.abspath(os.environ["SPLITKEY_0_5"]) if "--upgrade" in ARGUMENTS else BINARY
     with Cluster(3, 1, binary=initial_binary) as cluster:
         cluster.program.unlink()
         cluster.program.symlink_to(BINARY)

@@ -6,9 +6,9 @@ Expected: the restart is refused, or the two running origins serve.
 Got: it is accepted; they refuse every request until the stopped origin is started again.
 
 --control lets the download end before the restart, which is then refused.
---upgrade starts from release 0.4.0.
+--upgrade starts from release 0.5.0.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import signal
@@ -28,7 +28,7 @@ from regressions.support.waiting import wait_until
 @pytest.mark.bug("H8", "--upgrade")
 def test_restart_counts_stopping_peer():
     with ConsensusCluster(
-        3, 2, binary=get_release_binary("SPLITKEY_0_4") if "--upgrade" in ARGUMENTS else BINARY
+        3, 2, binary=get_release_binary("SPLITKEY_0_5") if "--upgrade" in ARGUMENTS else BINARY
     ) as cluster:
         install_binary(cluster, BINARY)
         content = create_content("image", 40 * MIB)

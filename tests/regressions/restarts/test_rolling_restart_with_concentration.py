@@ -2,7 +2,7 @@
 
 Trigger: 5 origins restart one after another, under long downloads, bursts of pipelined requests and publishes.
 Expected: every download completes, and no response is older than the last publish before its request.
-`upgrade` restarts origins of release 0.4.0 in place, and `kill` sends SIGKILL. `isolate` instead cuts each off from the
+`upgrade` restarts origins of release 0.5.0 in place, and `kill` sends SIGKILL. `isolate` instead cuts each off from the
 other origins while publishes are confirmed.
 """
 
@@ -108,7 +108,7 @@ def restart_origin(cluster, origin, fault):
 
 @pytest.mark.parametrize("fault", ["upgrade", "kill", "isolate"])
 def test_rolling_restart_with_concentration(fault):
-    binary = os.environ["SPLITKEY_0_4"] if fault == "upgrade" else BINARY
+    binary = os.environ["SPLITKEY_0_5"] if fault == "upgrade" else BINARY
     content = create_content("image", 32 * MIB)
     with Cluster(5, 1, SETTINGS, ["relay.workers=4"], binary=binary) as cluster:
         cluster.publish_files({"/image": content, "/version": b"0"})

@@ -1,6 +1,7 @@
 """UPG-1: a site of an earlier release upgrades one node at a time, in any order, and loses no request or download.
 
---edges-first upgrades the edges before the origins. The site runs 0.5.0, or 0.4.0 with --from-0.4.0. A publish follows each node's upgrade.
+--edges-first upgrades the edges before the origins. With --from-0.4.0, the site has just come to 0.5.0 in that order.
+A publish follows each node's upgrade.
 """
 
 import pytest
@@ -17,11 +18,15 @@ from regressions.support.http_client import SlowDownload, fetch_path
 @pytest.mark.bug("U4", "--from-0.4.0", "--edges-first")
 def test_rolling_upgrade():
     image = create_content("image", 40 * MIB)
-    previous_binary = get_release_binary("SPLITKEY_0_4" if "--from-0.4.0" in ARGUMENTS else "SPLITKEY_0_5")
-    with Cluster(3, 2, binary=previous_binary) as cluster:
+    previous_binary = get_release_binary("SPLITKEY_0_5")
+    initial_binary = get_release_binary("SPLITKEY_0_4") if "--from-0.4.0" in ARGUMENTS else previous_binary
+    with Cluster(3, 2, binary=initial_binary) as cluster:
         cluster.publish_files({"image": image})
-        downloads = [SlowDownload(cluster, edge, "/image", image) for edge in cluster.edges]
         nodes = cluster.edges + cluster.origins if "--edges-first" in ARGUMENTS else cluster.origins + cluster.edges
+        install_binary(cluster, previous_binary)
+        for node in nodes if "--from-0.4.0" in ARGUMENTS else []:
+            run_checked(cluster, "restart", config=node["config"])
+        downloads = [SlowDownload(cluster, edge, "/image", image) for edge in cluster.edges]
         for index, node in enumerate(nodes):
             install_binary(cluster, BINARY)
             run_checked(cluster, "restart", config=node["config"])

@@ -1,13 +1,13 @@
-"""PUB-1, PUB-19, REP-2: the audit of a replaced 0.4.0 origin deletes confirmed files once its successor crashes.
+"""PUB-1, PUB-19, REP-2: the audit of a replaced 0.5.0 origin deletes confirmed files once its successor crashes.
 
-Trigger: `restart` replaces 0.4.0 while its audit lists the store (40 ms for each getdents64, by strace, as on a large store), and
+Trigger: `restart` replaces 0.5.0 while its audit lists the store (40 ms for each getdents64, by strace, as on a large store), and
 a download keeps the old process alive. The successor confirms a publish and is killed. Its lock on `blobs/00` ends with it.
 Expected: every confirmed file is served once the origin has been started again, 5 s later.
 Got: the old audit has deleted those in the directories that it listed meanwhile.
 
 --twice restarts the successor before the publish, and --second-crash kills and starts it then. --control leaves out the crash.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import os
@@ -32,7 +32,7 @@ FILE_COUNT, FILE_SIZE = 60, 300 * KIB
 @pytest.mark.bug("L35", "--second-crash")
 def test_successor_crash_resumes_old_audit():
     with Cluster(
-        origin_settings=("publishing.audit_interval=3s",), binary=get_release_binary("SPLITKEY_0_4")
+        origin_settings=("publishing.audit_interval=3s",), binary=get_release_binary("SPLITKEY_0_5")
     ) as cluster:
         origin, image = cluster.origins[0], create_content("image", 60 * MIB)
         cluster.publish_files({"image": image})

@@ -1,13 +1,13 @@
-"""PUB-1, PUB-19: an origin of release 0.4.0 continues its audit after an upgrade in place, and deletes new blobs.
+"""PUB-1, PUB-19: an origin of release 0.5.0 continues its audit after an upgrade in place, and deletes new blobs.
 
-Trigger: `restart` replaces 0.4.0 while its audit deletes an expired generation (20 ms for each unlink, by strace), a
+Trigger: `restart` replaces 0.5.0 while its audit deletes an expired generation (20 ms for each unlink, by strace), a
 download keeps the old process alive, and a publish follows.
 Expected: the successor keeps the old process from deleting, so every new blob stays on disk.
 Got: nearly all of them are deleted.
 
 --control lets the audit finish before the restart.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import os
@@ -29,7 +29,7 @@ SETTINGS = ("publishing.retained_generations=1", "publishing.minimum_retention=1
 
 @pytest.mark.bug("L1")
 def test_upgrade_during_audit():
-    with Cluster(origin_settings=SETTINGS, binary=get_release_binary("SPLITKEY_0_4")) as cluster:
+    with Cluster(origin_settings=SETTINGS, binary=get_release_binary("SPLITKEY_0_5")) as cluster:
         origin, image = cluster.origins[0], create_content("image", 60 * MIB)
 
         def count_blobs(size):

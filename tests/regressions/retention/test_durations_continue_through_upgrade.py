@@ -1,14 +1,13 @@
 """PUB-11, PUB-18, UPG-1: paths and generations expire, and never early, before, during and after the raise to format 7.
 
-Trigger: two of three origins of release 0.4.0 are upgraded, and one of them leads. Then the third is upgraded. The commands
-of both releases publish with `--delete-after` and roll back at each stage.
+Trigger: four of five origins of release 0.4.0 are upgraded through 0.5.0, while the fifth is stopped. Then that is upgraded. The
+commands of 0.5.0 and of this release publish with `--delete-after` and roll back at each stage.
 """
 
 import json
 
-from regressions.support.case import require_condition
 from regressions.support.cluster import BINARY, get_release_binary
-from regressions.support.commands import install_binary, run_checked
+from regressions.support.commands import install_binary, run_checked, upgrade_all_but_last_origin
 from regressions.support.consensus import ConsensusCluster
 from regressions.support.http_client import fetch_path
 from regressions.support.waiting import wait_until
@@ -30,28 +29,19 @@ def check_archive(cluster, prefix):
 
 
 def test_durations_continue_through_upgrade():
-    old_binary = get_release_binary("SPLITKEY_0_4")
-    with ConsensusCluster(3, 1, origin_settings=SETTINGS, binary=old_binary) as cluster:
-
-        def restart_origin(origin, binary):
-            install_binary(cluster, binary)
-            run_checked(cluster, "restart", config=origin["config"])
+    with ConsensusCluster(5, 1, origin_settings=SETTINGS, binary=get_release_binary("SPLITKEY_0_4")) as cluster:
 
         def check_both_commands(stage):
-            for name, binary in [("old", old_binary), ("new", BINARY)]:
+            for name, binary in [("old", get_release_binary("SPLITKEY_0_5")), ("new", BINARY)]:
                 install_binary(cluster, binary)
                 check_archive(cluster, f"/{stage}-{name}")
 
-        for origin in cluster.origins[:2]:
-            restart_origin(origin, BINARY)
-        if cluster.find_leader() is cluster.origins[2]:
-            restart_origin(cluster.origins[2], old_binary)
-        require_condition(cluster.find_leader() in cluster.origins[:2], "the origin of release 0.4.0 leads")
+        upgrade_all_but_last_origin(cluster, BINARY)
         check_both_commands("mixed")
         refused = cluster.run_command("archives remove", "/mixed-old")
         assert refused.returncode == 1 and "format 7" in refused.output, refused.output
 
-        restart_origin(cluster.origins[2], BINARY)
+        cluster.start_node(cluster.origins[-1])
         assert wait_until(lambda: cluster.run_command("archives remove", "/mixed-old").returncode == 0, 60)
         check_both_commands("raised")
         for prefix in ("/mixed-old", "/mixed-new", "/raised-old", "/raised-new"):

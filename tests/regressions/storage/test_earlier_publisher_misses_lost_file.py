@@ -14,7 +14,7 @@ from regressions.support.disks import get_blob_path
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("L800", xfail=True)
+@pytest.mark.bug("L800")
 def test_earlier_publisher_misses_lost_file():
     with DeployedConsensusCluster(origin_count=3) as cluster:
         content, source_directory = create_content(1, 300_000), cluster.directory / "source"

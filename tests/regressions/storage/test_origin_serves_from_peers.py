@@ -2,7 +2,7 @@
 
 Trigger: the edge and the commands reach only an origin whose blob disk is full. Each mode reads files of its own, so that
 no cache has them. Got: status 503, and `export` and `backup` failed.
-`--old-peers` runs release 0.4.0 on the other origins. `--corrupt-peer` flips a bit in each file of one of them, which is full too.
+`--old-peers` runs release 0.5.0 on the other origins. `--corrupt-peer` flips a bit in each file of one of them, which is full too.
 `--stop-peer` pauses one of them. `--control` leaves room on the disk.
 """
 
@@ -37,7 +37,7 @@ def test_origin_serves_from_peers():
     modes = {mode: create_files(mode, SIZES) for mode in ("split", "passthrough", "digest", "copied")}
     modes |= {"small": create_files("small", [3000] * 300), "range": create_files("range", [9 * MIB])}
     files = {path: content for group in modes.values() for path, content in group.items()}
-    binary = get_release_binary("SPLITKEY_0_4") if "--old-peers" in ARGUMENTS else BINARY
+    binary = get_release_binary("SPLITKEY_0_5") if "--old-peers" in ARGUMENTS else BINARY
     with ConsensusCluster(3, 1, binary=binary) as cluster:
         (*peers, origin), (edge,) = cluster.origins, cluster.edges
         install_binary(cluster, BINARY)

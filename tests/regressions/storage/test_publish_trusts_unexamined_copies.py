@@ -2,7 +2,7 @@
 
 Trigger: the files and packs of a published tree vanish on every origin, and nothing notices. The tree is published again.
 Got: exit code 0 without an upload. `--minority` leaves the copies of the origin that the publisher uses.
-`--old-publisher` runs release 0.4.0's command, and `--old-peers` its other origins. `--control` deletes nothing.
+`--old-publisher` runs release 0.5.0's command, and `--old-peers` its other origins. `--control` deletes nothing.
 
 In the second test, the upload of a lost file fails with one origin stopped and one full, and the publish is repeated.
 """
@@ -36,7 +36,7 @@ def has_content(origin, content):
 def test_publish_trusts_unexamined_copies():
     files = {f"small/{index}": create_content(index, KIB) for index in range(100)}
     files |= {"a/b/large": create_content("large", 30 * MIB), "medium": create_content("medium", MIB)}
-    binary = get_release_binary("SPLITKEY_0_4") if "--old-peers" in ARGUMENTS else BINARY
+    binary = get_release_binary("SPLITKEY_0_5") if "--old-peers" in ARGUMENTS else BINARY
     with ConsensusCluster(3, 1, binary=binary) as cluster:
         first, *others = cluster.origins
         if "--old-peers" in ARGUMENTS:
@@ -58,7 +58,7 @@ def test_publish_trusts_unexamined_copies():
             for content in files.values():
                 get_blob_path(origin, content).unlink(missing_ok=True)
         if "--old-publisher" in ARGUMENTS:
-            install_binary(cluster, get_release_binary("SPLITKEY_0_4"))
+            install_binary(cluster, get_release_binary("SPLITKEY_0_5"))
         output = run_checked(cluster, "publish", source, "--prefix", "/archive", config=config).output
         for origin in cluster.origins:
             cluster.kill_node(origin)

@@ -4,9 +4,9 @@ Trigger: a publish must upload a file again (here after `takedown --lift`) while
 are full. It fails, as it should, and is run again. The first origin's disk is then replaced.
 Bug: the second run exits with 0 although only the first origin has the file, which is lost with that disk.
 `--lost` deletes every copy instead of the takedown.
-`--old-publisher` and `--old-origins` (the full ones) run release 0.4.0. `--control` frees the disks before the second run.
+`--old-publisher` and `--old-origins` (the full ones) run release 0.5.0. `--control` frees the disks before the second run.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import contextlib
@@ -34,7 +34,7 @@ from regressions.support.waiting import measure_wait_time
 @pytest.mark.bug("L38", "--old-origins")
 def test_rerun_confirms_single_copy():
     content = create_content("file", 4 * MIB)
-    old_binary = Path(os.environ["SPLITKEY_0_4"])
+    old_binary = Path(os.environ["SPLITKEY_0_5"])
     initial_binary = old_binary if "--old-origins" in ARGUMENTS else BINARY
     with Cluster(3, 1, binary=initial_binary) as cluster, contextlib.ExitStack() as mounts:
         first, *others = cluster.origins

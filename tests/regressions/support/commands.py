@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from regressions.support.case import log_line, require_condition
+from regressions.support.cluster import get_release_binary
 
 
 def apply_settings(cluster, text):
@@ -127,7 +128,7 @@ def install_binary(cluster, binary):
 
 
 def upgrade_stopped_site(cluster, binary):
-    """Stops every node and starts it with `binary`, as a site of a release before 0.4.0 must."""
+    """Stops every node and starts it with `binary`, as a site of a release before 0.5.0 must."""
     for node in cluster.origins + cluster.edges:
         cluster.kill_node(node)
     install_binary(cluster, binary)
@@ -135,6 +136,16 @@ def upgrade_stopped_site(cluster, binary):
         cluster.start_node(node)
     for node in cluster.origins + cluster.edges:
         cluster.wait_until_ready(node)
+
+
+def upgrade_all_but_last_origin(cluster, binary):
+    """Takes a site of 0.4.0 with five origins through 0.5.0 to `binary`. The last is stopped, so the catalog keeps format 6."""
+    *origins, last_origin = cluster.origins
+    cluster.kill_node(last_origin)
+    for release_binary in (get_release_binary("SPLITKEY_0_5"), binary):
+        install_binary(cluster, release_binary)
+        for node in origins + cluster.edges:
+            run_checked(cluster, "restart", config=node["config"])
 
 
 def upgrade_edges(cluster, binary):

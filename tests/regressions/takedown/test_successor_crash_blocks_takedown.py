@@ -1,11 +1,11 @@
 """PUB-15: origins delete taken-down content within 1 s of its last response or lease.
 
-Trigger: an origin of release 0.4.0 is upgraded in place during a passthrough download. The new process crashes and is
+Trigger: an origin of release 0.5.0 is upgraded in place during a passthrough download. The new process crashes and is
 started again. A file that nobody has requested is then taken down.
 Bug: the crashed process's removal lock outlives it, so the origin deletes nothing until the old process exits.
 `--control` leaves the crash out.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import os
@@ -26,7 +26,7 @@ from regressions.support.waiting import measure_wait_time
 @pytest.mark.bug("X39")
 def test_successor_crash_blocks_takedown():
     files = {"image": create_content("image", 40 * MIB), "secret": create_content("secret", 2 * MIB)}
-    with Cluster(3, 1, binary=Path(os.environ["SPLITKEY_0_4"])) as cluster:
+    with Cluster(3, 1, binary=Path(os.environ["SPLITKEY_0_5"])) as cluster:
         cluster.publish_files(files)
         origin = cluster.origins[0]
         restrict_edge(cluster, cluster.edges[0], origin)

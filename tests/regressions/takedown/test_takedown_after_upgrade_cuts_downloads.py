@@ -1,11 +1,11 @@
 """AVL-1, EXC-21: a takedown after an upgrade in place cuts the downloads of the replaced process.
 
-Trigger: the only origin is upgraded from release 0.4.0 during a download that cannot move. Its file is then taken down.
+Trigger: the only origin is upgraded from release 0.5.0 during a download that cannot move. Its file is then taken down.
 Expected: the download finishes. The content is deleted once the replaced process has exited.
 Got: the edge is refused its fills, and resets the client.
---crash kills and starts the new process before the takedown. --control takes nothing down. Needs `$SPLITKEY_0_4`.
+--crash kills and starts the new process before the takedown. --control takes nothing down. Needs `$SPLITKEY_0_5`.
 
-The bug was found with an earlier release in the place of 0.4.0.
+The bug was found with an earlier release in the place of 0.5.0.
 """
 
 import os
@@ -26,7 +26,7 @@ from regressions.support.waiting import measure_wait_time
 def test_takedown_after_upgrade_cuts_downloads():
     content = create_content(1, 60 * MIB)
 
-    with Cluster(binary=Path(os.environ["SPLITKEY_0_4"]).resolve()) as cluster:
+    with Cluster(binary=Path(os.environ["SPLITKEY_0_5"]).resolve()) as cluster:
         origin = cluster.origins[0]
         cluster.publish_files({"package": content})
         cluster.program.unlink()

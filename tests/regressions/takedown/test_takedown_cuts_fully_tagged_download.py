@@ -1,6 +1,6 @@
 """AVL-1, EXC-21 (H92): a takedown after a restart in place must not cut a download whose edge has all its tags.
 
-Trigger: the only origin is upgraded from release 0.4.0. The edge, which has all of a download's tags but not its
+Trigger: the only origin is upgraded from release 0.5.0. The edge, which has all of a download's tags but not its
 content, moves it to the successor, and the replaced process exits. The file is then taken down.
 Expected: the download finishes. The content is then deleted. Got: the successor does not pin the blob, so the client is reset.
 --restart upgrades the origin before the download, too. --control takes nothing down.
@@ -25,7 +25,7 @@ from regressions.support.waiting import measure_wait_time
 def test_takedown_cuts_fully_tagged_download():
     content = create_content(1, MIB) * 200
 
-    with Cluster(binary=Path(os.environ["SPLITKEY_0_4"]).resolve()) as cluster:
+    with Cluster(binary=Path(os.environ["SPLITKEY_0_5"]).resolve()) as cluster:
         (origin,), (edge,) = cluster.origins, cluster.edges
         cluster.publish_files({"image": content})
         cluster.program.unlink()

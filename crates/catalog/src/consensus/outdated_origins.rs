@@ -1,6 +1,6 @@
-//! Cuts this origin off from the origins that run a release before 0.4.0, as a partition would.
+//! Cuts this origin off from the origins that run a release before 0.5.0, as a partition would.
 //!
-//! Such an origin can be a member only while the catalog's format is below that of release 0.4.0, so
+//! Such an origin can be a member only while the catalog's format is below that of release 0.5.0, so
 //! the peers are probed only until then.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -13,11 +13,11 @@ use splitkey_link::{Endpoint, UPGRADE_INSTRUCTION};
 use super::{messages::Request, node::Node, types::get_newest_members};
 use crate::state::FormatVersion;
 
-/// The newest format of release 0.4.0.
-const MIN_PEER_FORMAT: FormatVersion = FormatVersion::SIXTH;
+/// The newest format of release 0.5.0.
+const MIN_PEER_FORMAT: FormatVersion = FormatVersion::SEVENTH;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// By name, the origins whose latest answer to a probe showed a release before 0.4.0.
+/// By name, the origins whose latest answer to a probe showed a release before 0.5.0.
 #[derive(Default)]
 pub struct OutdatedOrigins(Mutex<BTreeMap<String, Endpoint>>);
 
@@ -37,7 +37,7 @@ impl OutdatedOrigins {
 }
 
 fn format_refusal(name: &str) -> String {
-    format!("{name} is refused because it runs a release before 0.4.0; {UPGRADE_INSTRUCTION}")
+    format!("{name} is refused because it runs a release before 0.5.0; {UPGRADE_INSTRUCTION}")
 }
 
 impl Node {

@@ -65,7 +65,7 @@ pub enum LinkError {
     #[error(transparent)]
     OtherCluster(#[from] splitkey_link::ClusterMismatch),
     #[error(
-        "the edge runs a release before 0.4.0; {}",
+        "the edge runs a release before 0.5.0; {}",
         splitkey_link::UPGRADE_INSTRUCTION
     )]
     OutdatedEdge,

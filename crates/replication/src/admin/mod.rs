@@ -13,12 +13,12 @@ mod transfers;
 
 use std::{io, time::Duration};
 
-use axum::routing::post;
+use axum::{Extension, routing::post};
 use http::StatusCode;
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{ProposeError, Unavailable, catch_async_read_error, state::Rejection};
 use splitkey_link::{
-    PeerIdentity,
+    PeerIdentity, reject_outdated_peer,
     rpc::{self, Routes},
 };
 use splitkey_store::BlobRef;
@@ -145,6 +145,10 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         replicator.create_peer_routes(),
         |routes, (route, handler)| routes.add_route(route, handler.with_state(replicator.clone())),
     );
+    let routes = OUTDATED_ROUTES.into_iter().fold(routes, |routes, route| {
+        let handler = post(async |Extension(peer)| reject_outdated_peer(&peer));
+        routes.add_route(route, handler)
+    });
     let routes = takedowns::add_routes(routes, replicator.0.catalog.subscribe());
     RouteBuilder { replicator, routes }
         .add_handler(queries::get_generation)
@@ -153,9 +157,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(queries::writes_to_bucket)
         .add_handler(queries::get_history)
         .add_handler(queries::get_provenances)
-        .add_handler(queries::count_skipped_generations)
         .add_handler(queries::get_retained_prefixes)
-        .add_handler(queries::get_archives)
         .add_handler(queries::get_last_publishes)
         .add_handler(queries::get_archive_summaries)
         .add_handler(queries::get_generation_archives)
@@ -180,7 +182,6 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         .add_handler(publications::begin_staged)
         .add_handler(publications::stage)
         .add_handler(publications::check_log_space)
-        .add_handler(publications::get_commit_time)
         .add_handler(publications::get_clock)
         .add_handler(publications::replicate)
         .add_handler(async move |context, Prefetch { id, timeout }| {

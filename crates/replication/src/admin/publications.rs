@@ -251,11 +251,6 @@ pub(super) async fn check_log_space(context: Context, _: CheckLogSpace) -> Reply
         .await?)
 }
 
-pub(super) async fn get_commit_time(context: Context, _: GetCommitTime) -> Reply<GetCommitTime> {
-    let time = read_time_bounds(&context.replicator).await;
-    Ok(time.map_err(RequestError::from_transient)?.latest)
-}
-
 pub(super) async fn get_clock(context: Context, _: GetClock) -> Reply<GetClock> {
     context.read_state().await?;
     let bounds =

@@ -60,14 +60,6 @@ pub(super) async fn get_provenances(
         .collect())
 }
 
-pub(super) async fn count_skipped_generations(
-    context: Context,
-    request: CountSkippedGenerations,
-) -> Reply<CountSkippedGenerations> {
-    let state = context.read_state().await?;
-    Ok(state.count_skipped_generations(request.first_generation, request.last_generation))
-}
-
 pub(super) async fn writes_to_bucket(context: Context, _: WritesToBucket) -> Reply<WritesToBucket> {
     Ok(context
         .read_state()
@@ -91,13 +83,6 @@ pub(super) async fn get_retained_prefixes(
     _: GetRetainedPrefixes,
 ) -> Reply<GetRetainedPrefixes> {
     Ok(context.read_state().await?.list_partial_generations())
-}
-
-pub(super) async fn get_archives(context: Context, _: GetArchives) -> Reply<GetArchives> {
-    let state = context.read_state().await?;
-    let archives = (state.iter_archives())
-        .filter(|(prefix, last_publish)| !prefix.is_root() || last_publish.is_some());
-    Ok(archives.map(|(prefix, _)| prefix.clone()).collect())
 }
 
 pub(super) async fn get_last_publishes(

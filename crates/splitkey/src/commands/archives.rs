@@ -61,14 +61,7 @@ fn convert_to_json(archive: &ArchiveSummary) -> serde_json::Value {
 
 async fn list_archives(arguments: &Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
-    let archives = match session.call(GetArchiveSummaries {}).await {
-        Err(error) if error.is_unknown_route() => {
-            anyhow::bail!(
-                "the origin runs release 0.4.0, which has no list of archives; upgrade it"
-            )
-        }
-        result => result?,
-    };
+    let archives = session.call(GetArchiveSummaries {}).await?;
     let mut output = io::stdout().lock();
     if arguments.commit.json {
         let archives = Vec::from_iter(archives.iter().map(convert_to_json));

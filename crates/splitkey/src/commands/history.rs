@@ -31,11 +31,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         })
         .await?;
     let retained_prefixes = session.call(GetRetainedPrefixes {}).await?;
-    let archives = match session.call(GetArchiveSummaries {}).await {
-        // An origin of release 0.4.0 has no such route.
-        Err(error) if error.is_unknown_route() => Vec::new(),
-        result => result?,
-    };
+    let archives = session.call(GetArchiveSummaries {}).await?;
     let thinned_before = BTreeMap::from_iter(
         (archives.iter()).filter_map(|own| Some((own.prefix.to_string(), own.thinned_before?))),
     );

@@ -160,6 +160,7 @@ impl Daemon for OriginNode {
         // Unlike the check for `doctor`, this one creates the logs.
         Self::check_files(config, credentials)?;
         SiteCertificates::check_validity(&config.tls).context("key `tls.certificates`")?;
+        quorum::check_predecessor_release(&config.origins, credentials).await?;
         Self::check_peers(config, credentials).await
     }
 

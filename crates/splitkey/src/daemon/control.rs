@@ -46,8 +46,7 @@ pub enum Request {
     Restart,
     /// From a successor, with the name in its credential. It gets a [`Reply`] with the control
     /// socket, the listeners and the connections to earlier processes, and sends one once it serves or
-    /// has failed. The reply's text is the number of sockets. Release 0.4.0 starts a lock
-    /// holder for each earlier process beyond that number, so it starts none.
+    /// has failed.
     TakeOver {
         name: String,
     },

@@ -16,7 +16,7 @@ use super::control::{ControlStream, Reply, Request};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Fails unless a node of release 0.4.0 or later runs with `config_file`.
+/// Fails unless a node runs with `config_file`, and hands its sockets over as this release does.
 pub async fn check_running_release(config_file: &Path) -> anyhow::Result<()> {
     let stream = ControlStream::connect(config_file).with_context(|| {
         format!("cannot reach the running node, which may be too old ({UPGRADE_INSTRUCTION})")

@@ -318,9 +318,7 @@ impl<D: Daemon> Process<D> {
             self.release_to(successor).await;
         }
         let exchange = async move {
-            successor
-                .send(&Reply::Ok(sockets.len().to_string()), &sockets)
-                .await?;
+            successor.send(&Reply::Ok(String::new()), &sockets).await?;
             drop(sockets);
             Ok(successor.receive_reply().await?.0)
         };

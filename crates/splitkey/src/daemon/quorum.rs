@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use splitkey_admin_api::report::GetReport;
+use splitkey_admin_api::{cluster::GetClusterStanding, report::GetReport};
 use splitkey_catalog::{ClusterView, fetch_awaited_origins};
-use splitkey_link::{Credentials, Endpoint, rpc};
+use splitkey_link::{Credentials, Endpoint, UPGRADE_INSTRUCTION, rpc};
 use splitkey_origin::restart_intent::{CheckVoter, ExchangeRestartIntent};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,6 +33,28 @@ async fn fetch_view(client: &rpc::Client, origin: &Endpoint) -> anyhow::Result<C
     let report = invoke_with_timeout(client, GetReport, origin, &()).await?;
     report.catalog.map_err(|cause| anyhow!(cause))?;
     Ok(report.cluster)
+}
+
+/// Fails if the process that this one replaces answers, and runs a release before 0.5.0. Its peers would be refused.
+pub async fn check_predecessor_release(
+    origins: &[Endpoint],
+    credentials: &Credentials,
+) -> anyhow::Result<()> {
+    let own_name = credentials.identity().name;
+    let Some(predecessor) = origins.iter().find(|origin| origin.name == *own_name) else {
+        return Ok(());
+    };
+    let client = rpc::Client::new(credentials.clone());
+    let reply = timeout(
+        RETRY_PERIOD,
+        client.invoke(GetClusterStanding, predecessor, &()),
+    )
+    .await;
+    ensure!(
+        !matches!(reply, Ok(Err(error)) if error.is_unknown_route()),
+        "restart refused: the running node's release is too old; {UPGRADE_INSTRUCTION}"
+    );
+    Ok(())
 }
 
 /// Runs first in the successor, so it also proves that the new `origins` and `credentials` reach the others.
@@ -93,8 +115,10 @@ async fn survey_origins(
                 let is_restarting =
                     invoke_with_timeout(client, ExchangeRestartIntent, origin, &None).await?;
                 ensure!(!is_restarting, "it is restarting too");
-                let (_, vote) = tokio::try_join!(
+                let (_, _, vote) = tokio::try_join!(
                     fetch_view(client, origin),
+                    // A release that lacks it would be refused after the restart.
+                    invoke_with_timeout(client, GetClusterStanding, origin, &()),
                     invoke_with_timeout(client, CheckVoter, origin, &())
                 )?;
                 vote.map_err(anyhow::Error::msg)?;

@@ -28,7 +28,6 @@ use crate::stream::Output;
 
 /// Both change with the encoding, and with any rule that divides parts into records.
 const FINAL_LAYOUT_VERSION: u8 = 1;
-/// Release 0.4.0 declines it.
 const OPEN_LAYOUT_VERSION: u8 = 2;
 
 /// The plaintext of a final descriptor's last record.

@@ -12,7 +12,6 @@ use splitkey_admin_api::{
     status::{SiteStatus, collect_status},
 };
 use splitkey_catalog::state::EDGE_WEIGHT_RANGE;
-use splitkey_publisher::PublishError;
 
 use crate::{
     admin::{Admin, AdminArguments, PendingChange},
@@ -118,16 +117,7 @@ async fn submit_change(
 ) -> anyhow::Result<()> {
     let subject = change.format_subject(edge);
     let request = &(edge.to_owned(), change);
-    match (pending.submit_or_cancel::<ChangeEdge>(&subject, request)).await {
-        Err(error)
-            if error
-                .downcast_ref()
-                .is_some_and(PublishError::is_unknown_route) =>
-        {
-            bail!("an origin runs release 0.4.0, which lacks this command; upgrade every origin")
-        }
-        result => result,
-    }
+    (pending.submit_or_cancel::<ChangeEdge>(&subject, request)).await
 }
 
 fn parse_weight(text: &str) -> anyhow::Result<u16> {

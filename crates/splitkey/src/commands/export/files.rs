@@ -13,7 +13,7 @@ use std::{
 use anyhow::Result;
 use splitkey_admin_api::{
     pack,
-    publishing::{GetAttributes, GetHistory, GetLostBlobs},
+    publishing::{GetAttributes, GetHistory, GetLostBlobs, GetLostBlobsAtEarlierPath},
 };
 use splitkey_catalog::state::{CatalogPath, MAX_DATE_LEAD};
 use splitkey_client::pending_file::{PendingFile, close_file};
@@ -68,7 +68,13 @@ pub async fn download_files(
     };
     // An origin refuses a whole pack for one blob that no origin has, so those come last.
     let partition_unwritten_blobs = async || -> (Vec<BlobRef>, Vec<BlobRef>) {
-        let lost = BTreeSet::from_iter(session.call(GetLostBlobs {}).await.unwrap_or_default());
+        let lost = match session.call(GetLostBlobs {}).await {
+            Err(error) if error.is_unknown_route() => {
+                session.call(GetLostBlobsAtEarlierPath {}).await
+            }
+            result => result,
+        };
+        let lost = BTreeSet::from_iter(lost.unwrap_or_default());
         (files_by_blob.iter())
             .filter(|(_, files)| !files.iter().all(|file| file.path.exists()))
             .map(|(blob, _)| *blob)

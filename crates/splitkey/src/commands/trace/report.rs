@@ -228,7 +228,7 @@ impl Report {
             None => self.address.to_string(),
         };
         let origin = match (&self.origin, self.edge_origin_round_trip_seconds) {
-            (None, _) => "unknown: it sent no Server-Timing, so it may run release 0.4.0".into(),
+            (None, _) => "unknown: it sent no Server-Timing".into(),
             (Some(name), None) => name.clone(),
             (Some(name), Some(seconds)) => {
                 format!("{name}, {:.1} ms from the edge and back", seconds * 1e3)
