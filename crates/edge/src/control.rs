@@ -17,11 +17,11 @@ use splitkey_link::{
     cluster_follower::ClusterFollower,
     digest::{TokenKey, TokenKeyId},
     fleet::{
-        AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply,
-        Member, MembershipDelta, SendHeartbeat, ShareHeartbeat, VERSION_INTERVAL,
+        AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, HEARTBEAT_OFFSET, Heartbeat,
+        HeartbeatReply, Member, MembershipDelta, SendHeartbeat, ShareHeartbeat, VERSION_INTERVAL,
     },
     revocation::follow_revocations,
-    rpc,
+    rpc::{self, Rpc},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -315,7 +315,7 @@ impl HeartbeatSender {
             let contacts = self.contacts.lock().clone();
             origins.retain(|origin| contacts.is_rotating || !contacts.origins.contains(origin));
             let heartbeats =
-                (origins.iter()).map(|origin| self.send_heartbeat(origin, false, false));
+                (origins.iter()).map(|origin| self.send_heartbeat(origin, false, false, false));
             // Clients choose the tokens, so this has the rate of heartbeats at most.
             let next_round = sleep(HEARTBEAT_INTERVAL);
             let _ = timeout(HEARTBEAT_INTERVAL, join_all(heartbeats)).await;
@@ -333,7 +333,7 @@ impl HeartbeatSender {
 
     async fn send_heartbeats(self: Arc<Self>, origin: Endpoint) {
         let mut source_guard = None;
-        let mut is_failing = false;
+        let (mut is_failing, mut is_periodic) = (false, false);
         // The origin process, by its token key, that was last told the version, and when.
         let mut announcement: Option<(TokenKeyId, Instant)> = None;
         // The last origin process that has lacked the route of shared heartbeats.
@@ -345,7 +345,9 @@ impl HeartbeatSender {
             let is_outdated = outdated_key_id.is_some() && outdated_key_id == last_key_id;
             let is_shared =
                 !is_outdated && self.contacts.lock().forwarder_names.contains(&origin.name);
-            let result = (self.send_heartbeat(&origin, source_guard.is_some(), is_shared)).await;
+            let result =
+                (self.send_heartbeat(&origin, source_guard.is_some(), is_shared, is_periodic))
+                    .await;
             let (result, outcome) = match result {
                 Ok((key_id, _)) if is_outdated => (Ok(key_id), HeartbeatOutcome::CannotForward),
                 Ok((key_id, outcome)) => (Ok(key_id), outcome),
@@ -374,6 +376,7 @@ impl HeartbeatSender {
             source_guard = source_guard.filter(|_| !is_failing);
             let is_starting =
                 self.start_time.elapsed() < START_UP_TIME && (is_failing || source_guard.is_some());
+            is_periodic = !is_starting;
             if is_starting {
                 sleep(START_UP_INTERVAL).await;
             } else {
@@ -382,12 +385,11 @@ impl HeartbeatSender {
         }
     }
 
-    /// Returns at a tick, so that the heartbeats of all edges share the origin's wake-ups. An origin that
-    /// is only visited gets no second heartbeat.
+    /// An origin that is only visited gets no second heartbeat.
     async fn wait_for_next_heartbeat(&self, origin: &Endpoint) {
         let first_tick = splitkey_link::get_next_tick(HEARTBEAT_INTERVAL, self.start_time.into());
         for tick_count in 1.. {
-            splitkey_link::wait_for_tick(HEARTBEAT_INTERVAL).await;
+            splitkey_link::wait_for_offset_tick(HEARTBEAT_INTERVAL, HEARTBEAT_OFFSET).await;
             let tick_index =
                 (first_tick.elapsed().div_duration_f64(HEARTBEAT_INTERVAL)).round() as usize;
             let contacts = self.contacts.lock();
@@ -419,6 +421,7 @@ impl HeartbeatSender {
         origin: &Endpoint,
         is_source: bool,
         is_shared: bool,
+        is_periodic: bool,
     ) -> anyhow::Result<(TokenKeyId, HeartbeatOutcome)> {
         let heartbeat = Heartbeat {
             placement: self.placement.clone(),
@@ -426,10 +429,15 @@ impl HeartbeatSender {
             load: (self.get_load)(),
             cursor: is_source.then(|| self.state.membership.lock().cursor),
         };
+        // A drain must not wait for the origin's next batch.
+        let is_batched = is_periodic && !heartbeat.load.is_draining;
         let call = async {
             let mut outcome = HeartbeatOutcome::Received;
             if is_shared {
-                match self.client.invoke(ShareHeartbeat, origin, &heartbeat).await {
+                match self
+                    .invoke(ShareHeartbeat, origin, &heartbeat, is_batched)
+                    .await
+                {
                     Err(error) if error.is_unknown_route() => {
                         outcome = HeartbeatOutcome::CannotForward
                     }
@@ -443,8 +451,7 @@ impl HeartbeatSender {
                 }
             }
             anyhow::Ok((
-                self.client
-                    .invoke(SendHeartbeat, origin, &heartbeat)
+                self.invoke(SendHeartbeat, origin, &heartbeat, is_batched)
                     .await?,
                 outcome,
             ))
@@ -456,6 +463,19 @@ impl HeartbeatSender {
             self.apply_delta(delta);
         }
         Ok((token_key.id(), outcome))
+    }
+
+    async fn invoke<R: Rpc>(
+        &self,
+        rpc: R,
+        origin: &Endpoint,
+        request: &R::Request,
+        is_batched: bool,
+    ) -> Result<R::Reply, rpc::Error> {
+        match is_batched {
+            true => self.client.invoke_batched(rpc, origin, request).await,
+            false => self.client.invoke(rpc, origin, request).await,
+        }
     }
 
     fn apply_delta(&self, delta: MembershipDelta) {

@@ -21,17 +21,18 @@ const MAX_INTERVAL: Duration = Duration::from_secs(15);
 const FAULT_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub fn start_announcements(
+/// Starts the samplers, and returns the task that announces their results.
+pub fn announce_space(
     config: &EdgeConfig,
     client: rpc::Client,
     origins: watch::Receiver<Vec<Endpoint>>,
-) -> io::Result<()> {
+) -> io::Result<impl Future<Output = ()> + use<>> {
     let extra_directories = (config.cache.extra_disks.iter()).map(|disk| disk.directory.clone());
     let samplers = std::iter::once(config.data_directory.join("cache"))
         .chain(extra_directories)
         .map(|directory| DiskSpaceSampler::start("cache", directory))
         .collect::<io::Result<Vec<_>>>()?;
-    splitkey_link::spawn_supervised(async move {
+    Ok(async move {
         let mut interval = MIN_INTERVAL;
         loop {
             sleep(interval).await;
@@ -39,13 +40,12 @@ pub fn start_announcements(
             let disks = Vec::from_iter(samplers.iter().map(DiskSpaceSampler::get_space));
             let origins = origins.borrow().clone();
             let calls = origins.iter().map(|origin| {
-                let call = client.invoke(AnnounceDiskSpace, origin, &disks);
+                let call = client.invoke_batched(AnnounceDiskSpace, origin, &disks);
                 timeout(ANNOUNCEMENT_TIMEOUT, call)
             });
             join_all(calls).await;
         }
-    });
-    Ok(())
+    })
 }
 
 /// Announces the faults that two checks in a row have found. One may be due to a pause of this process.

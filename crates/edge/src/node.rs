@@ -12,6 +12,7 @@ use crate::{
     config::EdgeConfig,
     control::Control,
     digest::DigestServer,
+    disk_space,
     fill::Upstream,
     lease::LeaseRenewer,
     plain_http, redirect,
@@ -148,16 +149,18 @@ impl EdgeNode {
                     ..relay.get_load()
                 }
             });
-        splitkey_link::spawn_supervised(crate::disk_space::announce_faults(
-            node.cache.clone(),
-            client.clone(),
-            node.control.subscribe_origins(),
-        ));
-        crate::disk_space::start_announcements(
-            config,
-            client.clone(),
-            node.control.subscribe_contacts(),
-        )?;
+        let announcements = futures::future::join(
+            disk_space::announce_faults(
+                node.cache.clone(),
+                client.clone(),
+                node.control.subscribe_origins(),
+            ),
+            disk_space::announce_space(config, client.clone(), node.control.subscribe_contacts())?,
+        );
+        let handover_signal = node.handover_signal.clone();
+        splitkey_link::spawn_supervised(async move {
+            handover_signal.run_until_cancelled(announcements).await;
+        });
         splitkey_link::spawn_supervised(crate::blocks::follow_blocks(
             node.relay.clone(),
             client.clone(),

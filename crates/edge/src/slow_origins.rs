@@ -26,7 +26,7 @@ pub(crate) async fn report_slow_origins(
         let calls = (origins.iter().take(FORWARDER_COUNT)).map(|origin| {
             timeout(
                 REPORT_INTERVAL,
-                client.invoke(ReportSlowOrigins, origin, &report),
+                client.invoke_batched(ReportSlowOrigins, origin, &report),
             )
         });
         tokio::join!(join_all(calls), sleep(REPORT_INTERVAL));

@@ -53,10 +53,18 @@ pub enum Protocol {
     Http,
     /// Segments, from [`fill::Client`](crate::fill::Client) at an edge to any node.
     Fill,
+    /// Periodic calls from [`invoke_batched`](crate::rpc::Client::invoke_batched).
+    Batch,
 }
 
 impl Protocol {
-    const ALL: [Self; 4] = [Self::Relay, Self::Consensus, Self::Http, Self::Fill];
+    const ALL: [Self; 5] = [
+        Self::Relay,
+        Self::Consensus,
+        Self::Http,
+        Self::Fill,
+        Self::Batch,
+    ];
 
     pub fn alpn(self) -> &'static str {
         match self {
@@ -64,6 +72,7 @@ impl Protocol {
             Self::Consensus => "splitkey-consensus/1",
             Self::Http => "splitkey-http/1",
             Self::Fill => "splitkey-fill/1",
+            Self::Batch => "splitkey-batch/1",
         }
     }
 }
@@ -508,7 +517,7 @@ fn parse_alpn_offer<'a>(
 /// start and collapse under loss (journal/pipelines.md), as it does on a busy relay link. A kernel
 /// without BBR keeps its default.
 fn select_congestion_control(socket: &TcpStream, protocol: Protocol) {
-    if protocol != Protocol::Consensus {
+    if !matches!(protocol, Protocol::Consensus | Protocol::Batch) {
         SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
     }
 }

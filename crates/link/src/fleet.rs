@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Endpoint, Placement, Rate, Role,
     digest::TokenKey,
-    rpc::{Limits, Route, Rpc},
+    rpc::{BATCH_INTERVAL, Limits, Route, Rpc},
 };
 
 pub struct SendHeartbeat;
@@ -72,6 +72,10 @@ impl Rpc for GetFleetStatus {
 }
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// An edge sends its heartbeat this long after each multiple of the interval. If the clocks agree, it then
+/// arrives just before the origin's batch of the next multiple.
+pub const HEARTBEAT_OFFSET: Duration =
+    HEARTBEAT_INTERVAL.saturating_sub(BATCH_INTERVAL.checked_div(2).unwrap());
 pub const VERSION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// An edge, as its peers know it.

@@ -53,10 +53,10 @@ impl NodeListener {
     /// Accepts connections until the future is dropped, or until a successor takes over the
     /// listener. That also closes the connections of `routes`, so that peers move to the successor.
     ///
-    /// `routes` serve [`Protocol::Http`] and [`Protocol::Fill`]. `handle_stream` takes [`Protocol::Relay`]
-    /// streams from edges and [`Protocol::Consensus`] streams from origins. `is_revoked` is asked for each
-    /// connection and each request, and for each open connection of `routes`: periodically while it is
-    /// active, and at each [`Credentials::add_revocations`].
+    /// `routes` serve [`Protocol::Http`], [`Protocol::Batch`] and [`Protocol::Fill`]. `handle_stream` takes
+    /// [`Protocol::Relay`] streams from edges and [`Protocol::Consensus`] streams from origins. `is_revoked` is
+    /// asked for each connection and each request, and for each open connection of `routes`: periodically
+    /// while it is active, and at each [`Credentials::add_revocations`].
     pub async fn serve(
         self,
         routes: Routes,
@@ -137,6 +137,9 @@ impl Server {
             }
             (Protocol::Http, _) => self.rpc.serve_http(peer, stream).await?,
             (Protocol::Fill, Role::Edge) => self.rpc.serve_fill(peer, stream).await?,
+            (Protocol::Batch, Role::Edge | Role::Origin) => {
+                self.rpc.serve_batch(peer, stream).await?
+            }
             _ => bail!("role {} may not use {}", peer.role, protocol.alpn()),
         }
         Ok(())

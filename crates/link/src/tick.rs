@@ -28,6 +28,11 @@ pub fn wait_for_tick(period: Duration) -> Sleep {
     sleep_until(get_next_tick(period, Instant::now()))
 }
 
+/// Like [`wait_for_tick`], but for the ticks that are `offset` after the multiples of `period`.
+pub fn wait_for_offset_tick(period: Duration, offset: Duration) -> Sleep {
+    sleep_until(get_next_tick(period, Instant::now() - offset) + offset)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

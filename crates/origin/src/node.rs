@@ -292,7 +292,7 @@ impl OriginNode {
                         stream_revocations.watch_connection(peer, task)
                     }
                     // The listener serves HTTP itself.
-                    Protocol::Http | Protocol::Fill => {}
+                    Protocol::Http | Protocol::Batch | Protocol::Fill => {}
                 }
             },
         ));

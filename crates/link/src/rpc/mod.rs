@@ -1,5 +1,6 @@
 //! Requests between nodes: HTTP/2 over mutual TLS, with postcard or streamed bodies.
 
+mod batch;
 mod fill_server;
 mod frame_meter;
 mod keep_alive;
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
+pub use self::batch::BATCH_INTERVAL;
 pub use self::keep_alive::SilentRequest;
 use self::keep_alive::{PING_INTERVAL, PING_TIMEOUT, ProgressTimer};
 pub use self::request_id::RequestId;
@@ -143,6 +145,7 @@ type Connection = Shared<oneshot::Receiver<Result<Sender, Error>>>;
 pub struct Client {
     credentials: Credentials,
     connections: Arc<Mutex<HashMap<(Endpoint, Role), Connection>>>,
+    batch_connections: batch::BatchConnections,
 }
 
 impl Client {
@@ -150,6 +153,7 @@ impl Client {
         Self {
             credentials,
             connections: Arc::default(),
+            batch_connections: Default::default(),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Serves HTTP/2 connections, and is the one place that enforces each route's roles and limits.
 
+mod batch;
+
 use std::{
     collections::HashMap,
     convert::Infallible,
@@ -38,6 +40,7 @@ use super::{
 use crate::{
     Credentials, PeerIdentity, Rate, RateLimiter, Role, ServerStream, TaskQueue,
     fill::{WriteLimiter, message::SegmentHandler},
+    polled_stream::StreamPoller,
     task_queue::spawn_task,
 };
 
@@ -215,6 +218,7 @@ pub(crate) struct RpcServer {
     accounts: Mutex<HashMap<AccountKey, Arc<Account>>>,
     /// Edges send many short requests, each of which would otherwise wake a second thread.
     edge_queue: OnceCell<TaskQueue>,
+    batch_poller: OnceCell<Arc<StreamPoller>>,
 }
 
 impl RpcServer {
@@ -249,6 +253,7 @@ impl RpcServer {
             is_revoked: Box::new(is_revoked),
             accounts: Mutex::default(),
             edge_queue: OnceCell::new(),
+            batch_poller: OnceCell::new(),
         }
     }
 

@@ -1,17 +1,22 @@
 //! The routes through which slow edges and lost cache disks are reported and listed, and the drain of
 //! slow edges' connections.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
-use parking_lot::Mutex;
 use splitkey_admin_api::slow_edges::{ExchangeSlowEdges, GetEdgeConditions};
 use splitkey_link::{
     disk_space::{AnnounceDiskFaults, DiskFaults},
     rpc::Routes,
 };
 
-use super::{Fleet, UPDATE_INTERVAL, registry::Registry};
+use super::Fleet;
 use crate::admission::Admission;
+
+/// Applies only while an edge has a condition.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Fleet {
     /// Ends the kept-alive connections of the edges that steering has left, so that their clients resolve
@@ -19,7 +24,11 @@ impl Fleet {
     pub async fn drain_excluded_edges(self, admission: Admission) {
         let mut tick_counts = BTreeMap::<String, u64>::new();
         loop {
+            if self.registry.lock().slow_edges.is_empty() {
+                self.condition_signal.notified().await;
+            }
             splitkey_link::wait_for_tick(UPDATE_INTERVAL).await;
+            self.lock_registry().exclude_slow_edges(Instant::now());
             let names = self.registry.lock().slow_edges.get_excluded_names().clone();
             tick_counts.retain(|name, _| names.contains(name));
             for name in names {
@@ -34,8 +43,8 @@ impl Fleet {
     }
 }
 
-pub(super) fn create_routes(registry: Arc<Mutex<Registry>>) -> Routes {
-    let (edge_registry, steering_registry) = (registry.clone(), registry.clone());
+pub(super) fn create_routes(fleet: Fleet) -> Routes {
+    let (edge_fleet, steering_fleet) = (fleet.clone(), fleet.clone());
     Routes::default()
         .add_rpc(
             AnnounceDiskFaults,
@@ -44,18 +53,20 @@ pub(super) fn create_routes(registry: Arc<Mutex<Registry>>) -> Routes {
                 faults.lost_indexes.sort_unstable();
                 faults.lost_indexes.dedup();
                 faults.lost_indexes.shrink_to_fit();
-                let slow_edges = &mut edge_registry.lock().slow_edges;
+                let slow_edges = &mut edge_fleet.registry.lock().slow_edges;
                 slow_edges.record_disk_faults(&edge.name, faults, Instant::now());
+                edge_fleet.condition_signal.notify_one();
                 Ok(())
             },
         )
         .add_rpc(
             ExchangeSlowEdges,
             async move |_, findings: Vec<(String, _)>| {
-                let (mut registry, now) = (steering_registry.lock(), Instant::now());
+                let (mut registry, now) = (steering_fleet.lock_registry(), Instant::now());
                 for (name, cause) in findings {
                     if registry.has_edge(&name) {
                         registry.slow_edges.record_report(&name, cause, now);
+                        steering_fleet.condition_signal.notify_one();
                     }
                 }
                 registry.exclude_slow_edges(now);
@@ -63,6 +74,10 @@ pub(super) fn create_routes(registry: Arc<Mutex<Registry>>) -> Routes {
             },
         )
         .add_rpc(GetEdgeConditions, async move |_, ()| {
-            Ok(registry.lock().slow_edges.list_conditions(Instant::now()))
+            Ok(fleet
+                .registry
+                .lock()
+                .slow_edges
+                .list_conditions(Instant::now()))
         })
 }

@@ -6,15 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_catalog::Catalog;
 use splitkey_link::{
     Endpoint, Role,
     fleet::{HEARTBEAT_INTERVAL, Heartbeat},
-    rpc::{self, Route, Rpc},
+    rpc::{self, BATCH_INTERVAL, Route, Rpc},
 };
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 /// With the intervals before and after it, this is below the silence after which an edge is down.
 const FORWARD_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -49,16 +50,26 @@ pub(super) struct Forwarder {
 
 impl Forwarder {
     /// Returns the names of the origins that it will probably not reach.
-    pub fn add_heartbeat(&self, edge_name: &str, mut heartbeat: Heartbeat) -> BTreeSet<String> {
+    pub fn add_heartbeat(
+        &self,
+        edge_name: &str,
+        mut heartbeat: Heartbeat,
+        arrival_time: Instant,
+    ) -> BTreeSet<String> {
         heartbeat.cursor = None;
-        (self.pending.lock()).insert(edge_name.into(), (heartbeat, Instant::now()));
+        (self.pending.lock()).insert(edge_name.into(), (heartbeat, arrival_time));
         self.unreached_names.lock().clone()
     }
 
     pub async fn forward_periodically(self: Arc<Self>, client: rpc::Client, catalog: Catalog) {
         let own_name = client.credentials().identity().name;
+        // Tasks of their own would wake other threads.
+        let mut calls = FuturesUnordered::new();
         loop {
-            splitkey_link::wait_for_tick(HEARTBEAT_INTERVAL).await;
+            // The heartbeats of edges with the same clock are in the batch before this tick.
+            let tick = splitkey_link::wait_for_offset_tick(HEARTBEAT_INTERVAL, BATCH_INTERVAL);
+            while timeout_at(tick.deadline(), calls.next()).await == Ok(Some(())) {}
+            tick.await;
             let pending = std::mem::take(&mut *self.pending.lock());
             if pending.is_empty() {
                 continue;
@@ -73,27 +84,23 @@ impl Forwarder {
             });
             let heartbeats = Arc::new(Vec::from_iter(heartbeats));
             let members = catalog.subscribe_cluster().borrow().members.clone();
+            let mut peers = Vec::from_iter(members.into_iter().map(|member| member.endpoint));
+            peers.retain(|peer| peer.name != *own_name);
             (self.unreached_names.lock())
-                .retain(|name| members.iter().any(|member| member.endpoint.name == *name));
-            for peer in members.into_iter().map(|member| member.endpoint) {
-                if peer.name != *own_name {
-                    tokio::spawn(self.clone().forward_to_peer(
-                        client.clone(),
-                        peer,
-                        heartbeats.clone(),
-                    ));
-                }
+                .retain(|name| peers.iter().any(|peer| peer.name == *name));
+            for peer in peers {
+                calls.push(self.forward_to_peer(&client, peer, heartbeats.clone()));
             }
         }
     }
 
     async fn forward_to_peer(
-        self: Arc<Self>,
-        client: rpc::Client,
+        &self,
+        client: &rpc::Client,
         peer: Endpoint,
         heartbeats: Arc<Vec<ForwardedHeartbeat>>,
     ) {
-        let call = client.invoke(ForwardHeartbeats, &peer, &heartbeats);
+        let call = client.invoke_batched(ForwardHeartbeats, &peer, &heartbeats);
         if let Ok(Ok(())) = timeout(FORWARD_TIMEOUT, call).await {
             self.unreached_names.lock().remove(&peer.name);
         } else {

@@ -11,10 +11,10 @@ mod slow_origins;
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use splitkey_admin_api::credentials::{AssignPlacement, GetAssignedPlacement};
 use splitkey_catalog::{
     Catalog, Command,
@@ -31,7 +31,7 @@ use splitkey_link::{
     rpc::{self, Rejection, Routes},
     validate_name,
 };
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use self::{
     forwarding::{ForwardHeartbeats, Forwarder},
@@ -43,8 +43,6 @@ use crate::{
     operations::{propose_extension, propose_in_order, reject_as_invalid, reject_as_unavailable},
 };
 
-const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
-
 /// The uplink cap leaves room for replies up to this length.
 const MAX_UNCHARGED_REPLY_LENGTH: usize = 256;
 
@@ -52,6 +50,8 @@ const MAX_UNCHARGED_REPLY_LENGTH: usize = 256;
 pub struct Fleet {
     registry: Arc<Mutex<Registry>>,
     forwarder: Arc<Forwarder>,
+    /// An edge has been reported as slow, or has a disk fault.
+    condition_signal: Arc<Notify>,
     token_signer: Arc<TokenSigner>,
     catalog: Catalog,
     state: watch::Receiver<Arc<CatalogState>>,
@@ -62,29 +62,13 @@ impl Fleet {
     pub fn start(catalog: Catalog, token_signer: Arc<TokenSigner>, client: rpc::Client) -> Self {
         let registry = Arc::new(Mutex::new(Registry::new(rand::random_range(1..u64::MAX))));
         let fleet = Self {
-            registry: registry.clone(),
+            registry,
             forwarder: Arc::default(),
+            condition_signal: Arc::default(),
             token_signer,
             catalog: catalog.clone(),
             state: catalog.subscribe(),
         };
-        let (state, cluster) = (catalog.subscribe(), catalog.subscribe_cluster());
-        splitkey_link::spawn_supervised(async move {
-            loop {
-                splitkey_link::wait_for_tick(UPDATE_INTERVAL).await;
-                let mut registry = registry.lock();
-                registry.expire_edges(Instant::now());
-                registry.revoke_edges(state.borrow().get_revoked_edges());
-                registry.set_origins(
-                    cluster
-                        .borrow()
-                        .members
-                        .iter()
-                        .map(|member| member.endpoint.clone())
-                        .collect(),
-                );
-            }
-        });
         splitkey_link::spawn_supervised(
             fleet
                 .forwarder
@@ -102,7 +86,7 @@ impl Fleet {
         let (sharing_fleet, sharing_admission) = (self.clone(), admission.clone());
         let (catalog, registry) = (self.catalog.clone(), self.registry.clone());
         roster::create_routes(self.catalog.clone())
-            .merge(conditions::create_routes(self.registry.clone()))
+            .merge(conditions::create_routes(self.clone()))
             .merge(slow_origins::create_routes())
             .add_rpc(PollRevocations, async move |peer, known_version| {
                 let change = wait_for_revocations(state.clone(), known_version);
@@ -135,27 +119,31 @@ impl Fleet {
                     .map_err(reject_as_unavailable)?;
                 Ok(state.get_assigned_placement(&edge).cloned())
             })
-            .add_rpc(SendHeartbeat, async move |edge, heartbeat| {
+            .add_rpc_with_arrival_time(SendHeartbeat, async move |edge, time, heartbeat| {
                 let heartbeat = heartbeat_fleet.apply_site_state(&edge, heartbeat).await?;
-                let reply = heartbeat_fleet.handle_heartbeat(&edge, heartbeat).await?;
+                let reply = heartbeat_fleet
+                    .handle_heartbeat(&edge, heartbeat, time)
+                    .await?;
                 admit_reply(&admission, &edge, rpc::estimate_wire_length(&reply)).await;
                 Ok(reply)
             })
-            .add_rpc(ShareHeartbeat, async move |edge, heartbeat| {
+            .add_rpc_with_arrival_time(ShareHeartbeat, async move |edge, time, heartbeat| {
                 let heartbeat = sharing_fleet.apply_site_state(&edge, heartbeat).await?;
                 let reply = SharedHeartbeatReply {
                     reply: sharing_fleet
-                        .handle_heartbeat(&edge, heartbeat.clone())
+                        .handle_heartbeat(&edge, heartbeat.clone(), time)
                         .await?,
-                    unreached_names: sharing_fleet.forwarder.add_heartbeat(&edge.name, heartbeat),
+                    unreached_names: sharing_fleet
+                        .forwarder
+                        .add_heartbeat(&edge.name, heartbeat, time),
                 };
                 admit_reply(&sharing_admission, &edge, rpc::estimate_wire_length(&reply)).await;
                 Ok(reply)
             })
-            .add_rpc(ForwardHeartbeats, async move |_, heartbeats| {
+            .add_rpc_with_arrival_time(ForwardHeartbeats, async move |_, time, heartbeats| {
                 registry
                     .lock()
-                    .add_forwarded_heartbeats(heartbeats, Instant::now());
+                    .add_forwarded_heartbeats(heartbeats, time, Instant::now());
                 Ok(())
             })
             .add_rpc(GetFleetStatus, async move |_, ()| Ok(fleet.get_status()))
@@ -195,7 +183,21 @@ impl Fleet {
     }
 
     fn get_status(&self) -> FleetStatus {
-        self.registry.lock().get_status(Instant::now())
+        let (mut registry, now) = (self.lock_registry(), Instant::now());
+        registry.expire_edges(now);
+        let members = self.catalog.subscribe_cluster().borrow().members.clone();
+        let origins = Vec::from_iter(members.into_iter().map(|member| member.endpoint));
+        FleetStatus {
+            origins,
+            edges: registry.list_edges(now),
+        }
+    }
+
+    /// Removes the revoked edges first.
+    fn lock_registry(&self) -> MutexGuard<'_, Registry> {
+        let mut registry = self.registry.lock();
+        registry.revoke_edges(self.state.borrow().get_revoked_edges());
+        registry
     }
 
     /// Replaces the claims in `heartbeat` that the site overrides.
@@ -215,14 +217,14 @@ impl Fleet {
         &self,
         edge: &PeerIdentity,
         heartbeat: Heartbeat,
+        arrival_time: Instant,
     ) -> Result<HeartbeatReply, Rejection> {
         // An edge serves its peers after its first snapshot, which must have every revocation.
         if heartbeat.cursor == Some(Cursor::default()) {
             (self.catalog.read_barrier().await).map_err(reject_as_unavailable)?;
         }
-        let mut registry = self.registry.lock();
-        registry.revoke_edges(self.state.borrow().get_revoked_edges());
-        let result = registry.handle_heartbeat(&edge.name, heartbeat, Instant::now());
+        let mut registry = self.lock_registry();
+        let result = registry.handle_heartbeat(&edge.name, heartbeat, arrival_time, Instant::now());
         Ok(HeartbeatReply {
             token_key: self.token_signer.get_public_key(),
             delta: result.map_err(reject_as_invalid)?,

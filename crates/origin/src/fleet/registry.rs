@@ -8,10 +8,7 @@ use std::{
 use anyhow::ensure;
 use splitkey_link::{
     Endpoint, Placement,
-    fleet::{
-        Change, Cursor, EdgeStatus, FleetStatus, HEARTBEAT_INTERVAL, Heartbeat, Member,
-        MembershipDelta,
-    },
+    fleet::{Change, Cursor, EdgeStatus, HEARTBEAT_INTERVAL, Heartbeat, Member, MembershipDelta},
 };
 
 use super::{forwarding::ForwardedHeartbeat, slow_edges::SlowEdges};
@@ -30,9 +27,10 @@ const MAX_LOG_LENGTH: usize = 4096;
 
 pub(super) struct Registry {
     first_heartbeat_time: Option<Instant>,
+    /// No member expires before it.
+    next_expiry_time: Option<Instant>,
     edges: BTreeMap<String, Edge>,
     revoked: BTreeSet<String>,
-    origins: Vec<Endpoint>,
     log: ChangeLog,
     pub slow_edges: SlowEdges,
 }
@@ -75,9 +73,9 @@ impl Registry {
     pub(super) fn new(epoch: u64) -> Self {
         Self {
             first_heartbeat_time: None,
+            next_expiry_time: None,
             edges: BTreeMap::new(),
             revoked: BTreeSet::new(),
-            origins: Vec::new(),
             slow_edges: SlowEdges::default(),
             log: ChangeLog {
                 cursor: Cursor { epoch, version: 0 },
@@ -86,60 +84,32 @@ impl Registry {
         }
     }
 
+    /// `arrival_time` precedes `now` by the time that `heartbeat` has waited for its batch.
     pub(super) fn handle_heartbeat(
         &mut self,
         name: &str,
         heartbeat: Heartbeat,
+        arrival_time: Instant,
         now: Instant,
     ) -> anyhow::Result<Option<MembershipDelta>> {
-        heartbeat.placement.validate()?;
-        ensure!(!self.revoked.contains(name), "edge {name} is revoked");
-        let first_heartbeat_time = *self.first_heartbeat_time.get_or_insert(now);
-        let sent_bytes = heartbeat.load.sent_bytes;
-        let edge = self.edges.entry(name.to_owned()).or_insert_with(|| Edge {
-            heartbeat: heartbeat.clone(),
-            heartbeat_time: now,
-            member: None,
-            next_join_time: now,
-            next_delta_time: now,
-            rate_sample: (now, sent_bytes),
-            sent_bytes_per_second: 0,
-        });
-        let elapsed = now - edge.rate_sample.0;
-        if elapsed >= HEARTBEAT_INTERVAL / 2 {
-            edge.sent_bytes_per_second = (sent_bytes.saturating_sub(edge.rate_sample.1) as f64
-                / elapsed.as_secs_f64()) as u64;
-            edge.rate_sample = (now, sent_bytes);
-        }
-
-        let member = Member {
-            endpoint: Endpoint {
-                name: name.to_owned(),
-                address: heartbeat.placement.link_address.clone(),
-            },
-            region: heartbeat.placement.region.clone(),
+        let cursor = heartbeat.cursor;
+        self.record_heartbeat(name, heartbeat, arrival_time, Duration::ZERO, now)?;
+        self.expire_edges(now);
+        let (Some(cursor), Some(edge)) = (cursor, self.edges.get(name)) else {
+            return Ok(None);
         };
-        if heartbeat.load.is_draining || self.slow_edges.get_excluded_names().contains(name) {
-            edge.leave_membership(&mut self.log);
-        } else if edge.member.as_ref() != Some(&member) && now >= edge.next_join_time {
-            edge.next_join_time = now + MIN_JOIN_INTERVAL;
-            edge.member = Some(member.clone());
-            self.log.push(Change::Join(member));
-        }
-
         // An edge that already knows the fleet must not replace it with a partial view.
-        let cursor = heartbeat.cursor.filter(|cursor| {
-            now >= edge.next_delta_time
-                && (now >= first_heartbeat_time + WARM_UP_TIME
-                    || [0, self.log.cursor.epoch].contains(&cursor.epoch))
-        });
-        edge.heartbeat = heartbeat;
-        edge.heartbeat_time = now;
-        let delta = cursor.map(|cursor| self.create_delta(cursor));
-        if let (Some(delta), Some(edge)) = (&delta, self.edges.get_mut(name)) {
+        let is_warm = (self.first_heartbeat_time).is_some_and(|time| now >= time + WARM_UP_TIME);
+        if now < edge.next_delta_time
+            || !(is_warm || [0, self.log.cursor.epoch].contains(&cursor.epoch))
+        {
+            return Ok(None);
+        }
+        let delta = self.create_delta(cursor);
+        if let Some(edge) = self.edges.get_mut(name) {
             edge.next_delta_time = now + TIME_PER_SENT_CHANGE * delta.changes.len() as u32;
         }
-        Ok(delta)
+        Ok(Some(delta))
     }
 
     /// Takes those that are clearly newer than what is known. Their ages lack the time in transit, so a
@@ -147,22 +117,81 @@ impl Registry {
     pub(super) fn add_forwarded_heartbeats(
         &mut self,
         heartbeats: Vec<ForwardedHeartbeat>,
+        arrival_time: Instant,
         now: Instant,
     ) {
-        for ForwardedHeartbeat {
-            edge_name,
-            heartbeat,
-            age,
-        } in heartbeats
-        {
-            if let Some(time) = now.checked_sub(age).filter(|_| age < MEMBER_TIMEOUT)
-                && (self.edges.get(&edge_name))
-                    .is_none_or(|edge| time >= edge.heartbeat_time + HEARTBEAT_INTERVAL / 2)
-            {
+        for forwarded in heartbeats {
+            if let Some(time) = arrival_time.checked_sub(forwarded.age) {
+                let (name, min_gap) = (&forwarded.edge_name, HEARTBEAT_INTERVAL / 2);
                 // The edge may have been revoked meanwhile.
-                let _ = self.handle_heartbeat(&edge_name, heartbeat, time);
+                let _ = self.record_heartbeat(name, forwarded.heartbeat, time, min_gap, now);
             }
         }
+    }
+
+    /// Ignores `heartbeat` if it has expired, or if `time` is not at least `min_gap` after the last one's.
+    fn record_heartbeat(
+        &mut self,
+        name: &str,
+        heartbeat: Heartbeat,
+        time: Instant,
+        min_gap: Duration,
+        now: Instant,
+    ) -> anyhow::Result<()> {
+        let (expiry_time, sent_bytes) = (time + MEMBER_TIMEOUT, heartbeat.load.sent_bytes);
+        let known_edge = self.edges.get_mut(name);
+        if (known_edge.as_ref()).is_none_or(|edge| edge.heartbeat.placement != heartbeat.placement)
+        {
+            heartbeat.placement.validate()?;
+            ensure!(!self.revoked.contains(name), "edge {name} is revoked");
+        }
+        let edge = match known_edge {
+            _ if expiry_time <= now => return Ok(()),
+            Some(edge) if time < edge.heartbeat_time + min_gap => return Ok(()),
+            Some(edge) => edge,
+            None => self.edges.entry(name.to_owned()).or_insert(Edge {
+                heartbeat: heartbeat.clone(),
+                heartbeat_time: time,
+                member: None,
+                next_join_time: time,
+                next_delta_time: time,
+                rate_sample: (time, sent_bytes),
+                sent_bytes_per_second: 0,
+            }),
+        };
+        self.first_heartbeat_time.get_or_insert(now);
+        self.next_expiry_time = Some(expiry_time.min(self.next_expiry_time.unwrap_or(expiry_time)));
+        let elapsed = time - edge.rate_sample.0;
+        if elapsed >= HEARTBEAT_INTERVAL / 2 {
+            edge.sent_bytes_per_second = (sent_bytes.saturating_sub(edge.rate_sample.1) as f64
+                / elapsed.as_secs_f64()) as u64;
+            edge.rate_sample = (time, sent_bytes);
+        }
+
+        let Placement {
+            region,
+            link_address,
+            ..
+        } = &heartbeat.placement;
+        let is_listed = (edge.member.as_ref()).is_some_and(|member| {
+            member.region == *region && member.endpoint.address == *link_address
+        });
+        if heartbeat.load.is_draining || self.slow_edges.get_excluded_names().contains(name) {
+            edge.leave_membership(&mut self.log);
+        } else if !is_listed && time >= edge.next_join_time {
+            let member = Member {
+                endpoint: Endpoint {
+                    name: name.to_owned(),
+                    address: link_address.clone(),
+                },
+                region: region.clone(),
+            };
+            edge.next_join_time = time + MIN_JOIN_INTERVAL;
+            edge.member = Some(member.clone());
+            self.log.push(Change::Join(member));
+        }
+        (edge.heartbeat, edge.heartbeat_time) = (heartbeat, time);
+        Ok(())
     }
 
     fn create_delta(&self, cursor: Cursor) -> MembershipDelta {
@@ -175,21 +204,27 @@ impl Registry {
                 members
                     .map(Change::Join)
                     .chain(self.revoked.iter().cloned().map(Change::Revoke))
-                    .chain([Change::Origins(self.origins.clone())])
+                    // An edge takes a delta without changes for no snapshot.
+                    .chain([Change::Origins(Vec::new())])
                     .collect()
             }),
         }
     }
 
+    /// Visits the edges only if one may have expired, and once in [`MEMBER_TIMEOUT`].
     pub(super) fn expire_edges(&mut self, now: Instant) {
+        if self.next_expiry_time.is_none_or(|time| now < time) {
+            return;
+        }
+        let mut next_time = now + MEMBER_TIMEOUT;
         self.edges.retain(|_, edge| {
-            let age = now - edge.heartbeat_time;
-            if age >= MEMBER_TIMEOUT {
-                edge.leave_membership(&mut self.log);
+            match edge.heartbeat_time + MEMBER_TIMEOUT {
+                time if time <= now => edge.leave_membership(&mut self.log),
+                time => next_time = next_time.min(time),
             }
-            age < STATUS_RETENTION
+            now - edge.heartbeat_time < STATUS_RETENTION
         });
-        self.exclude_slow_edges(now);
+        self.next_expiry_time = Some(next_time);
     }
 
     pub(super) fn exclude_slow_edges(&mut self, now: Instant) {
@@ -216,13 +251,6 @@ impl Registry {
         }
     }
 
-    pub(super) fn set_origins(&mut self, origins: Vec<Endpoint>) {
-        if origins != self.origins {
-            self.log.push(Change::Origins(origins.clone()));
-            self.origins = origins;
-        }
-    }
-
     pub(super) fn has_edge(&self, name: &str) -> bool {
         self.edges.contains_key(name)
     }
@@ -231,7 +259,7 @@ impl Registry {
         self.edges.keys().cloned().collect()
     }
 
-    pub(super) fn get_status(&self, now: Instant) -> FleetStatus {
+    pub(super) fn list_edges(&self, now: Instant) -> Vec<EdgeStatus> {
         let edges = self.edges.iter().map(|(name, edge)| {
             let age = now - edge.heartbeat_time;
             let is_live = age < MEMBER_TIMEOUT;
@@ -262,10 +290,7 @@ impl Registry {
                 heartbeat_age_seconds: age.as_secs_f64(),
             }
         });
-        FleetStatus {
-            origins: self.origins.clone(),
-            edges: edges.collect(),
-        }
+        edges.collect()
     }
 }
 
@@ -302,7 +327,7 @@ mod tests {
         now: Instant,
     ) -> Option<MembershipDelta> {
         registry
-            .handle_heartbeat("observer", create_heartbeat(Some(cursor)), now)
+            .handle_heartbeat("observer", create_heartbeat(Some(cursor)), now, now)
             .unwrap()
     }
 
@@ -312,7 +337,7 @@ mod tests {
         let mut registry = Registry::new(1);
         for name in ["a", "b"] {
             registry
-                .handle_heartbeat(name, create_heartbeat(None), start)
+                .handle_heartbeat(name, create_heartbeat(None), start, start)
                 .unwrap();
         }
         let snapshot = request_delta(&mut registry, Cursor::default(), start).unwrap();
@@ -342,7 +367,12 @@ mod tests {
         );
         assert!(
             registry
-                .handle_heartbeat("a", create_heartbeat(None), start + MEMBER_TIMEOUT)
+                .handle_heartbeat(
+                    "a",
+                    create_heartbeat(None),
+                    start + MEMBER_TIMEOUT,
+                    start + MEMBER_TIMEOUT
+                )
                 .is_err()
         );
     }
@@ -368,11 +398,38 @@ mod tests {
                 }
             });
             let now = start + Duration::from_secs(second);
-            registry.add_forwarded_heartbeats(heartbeats.into(), now);
-            let edges = registry.get_status(now).edges.into_iter();
+            registry.add_forwarded_heartbeats(heartbeats.into(), now, now);
+            let edges = registry.list_edges(now).into_iter();
             let edges = Vec::from_iter(edges.map(|edge| (edge.name, edge.load.sent_bytes)));
             assert_eq!(edges, [("a".into(), expected_bytes)]);
         }
+    }
+
+    #[test]
+    fn heartbeat_is_dated_by_its_arrival_and_replaces_no_later_one() {
+        let (mut registry, start) = (Registry::new(1), Instant::now());
+        let get_time = |milliseconds| start + Duration::from_millis(milliseconds);
+        let mut send_heartbeat = |name, arrival_milliseconds, read_milliseconds, cursor| {
+            let times = [arrival_milliseconds, read_milliseconds].map(get_time);
+            (registry.handle_heartbeat(name, create_heartbeat(cursor), times[0], times[1])).unwrap()
+        };
+        send_heartbeat("a", 1000, 1200, None);
+        send_heartbeat("a", 900, 1250, None);
+        let snapshot = send_heartbeat("observer", 2000, 2000, Some(Cursor::default()));
+        let cursor = Some(snapshot.unwrap().cursor);
+        send_heartbeat("expired", 0, 5000, None);
+        assert_eq!(
+            send_heartbeat("observer", 5900, 5999, cursor)
+                .unwrap()
+                .changes,
+            []
+        );
+        assert_eq!(
+            send_heartbeat("observer", 5950, 6000, cursor)
+                .unwrap()
+                .changes,
+            [Change::Leave("a".into())]
+        );
     }
 
     #[test]
@@ -400,7 +457,7 @@ mod tests {
                 let mut heartbeat = create_heartbeat(Some(Cursor::default()));
                 heartbeat.placement.region = format!("region-{index}");
                 heartbeat.load.is_draining = index % 2 == 1;
-                registry.handle_heartbeat("a", heartbeat, now).unwrap()
+                registry.handle_heartbeat("a", heartbeat, now, now).unwrap()
             })
             .count();
         assert_eq!((snapshot_count, registry.log.cursor.version), (1, 2));

@@ -46,7 +46,7 @@ pub(super) fn create_routes(catalog: Catalog) -> Routes {
 pub(super) async fn record_connections(fleet: Fleet) {
     loop {
         splitkey_link::wait_for_tick(RECORD_INTERVAL).await;
-        let mut edges = fleet.registry.lock().list_names();
+        let mut edges = fleet.lock_registry().list_names();
         let state = fleet.state.borrow().clone();
         edges.retain(|edge| !(state.find_edge_record(edge)).is_some_and(|edge| edge.has_connected));
         if edges.is_empty() || state.get_format_version() < FormatVersion::SEVENTH {
