@@ -5,6 +5,8 @@ Expected: that file is deleted, and the other download ends whole. Got: both sta
 `--origins 3` restarts one of three. `--control` leaves out the restart.
 """
 
+import signal
+
 import pytest
 
 from regressions.support.case import IS_CONTROL, get_option, require_condition
@@ -33,10 +35,14 @@ def test_replaced_process_delays_takedown():
         def is_deleted(path):
             return not any(get_blob_path(origin, files[path]).exists() for origin in cluster.origins)
 
+        # With several origins, the restart lets the edge move both downloads, which only the takedown forbids.
+        if len(cluster.origins) > 1:
+            cluster.signal_node(edge, signal.SIGSTOP)
         if not IS_CONTROL:
             result = cluster.restart_node(origin)
             require_condition(result.returncode == 0, result.output)
         run_checked(cluster, "takedown", *files)
+        cluster.signal_node(edge, signal.SIGCONT)
         assert downloads["/finished"].finish_download() == "ok"
         assert wait_until(lambda: is_deleted("/finished"), 40), "the content stays 40 s after its last response"
         require_condition(IS_CONTROL or len(cluster.list_pids(origin)) == 2, "the replaced process has exited")
