@@ -17,10 +17,13 @@ use splitkey_admin_api::{
 use splitkey_link::{
     AddressCache, Endpoint, Role,
     fleet::{EdgeStatus, FleetStatus, GetFleetStatus},
-    revocation::follow_revocations,
     rpc,
+    tables::TableFollower,
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -99,7 +102,8 @@ impl Monitor {
             targets: Mutex::default(),
         };
         tokio::join!(
-            monitor.follow_revocations(&client),
+            monitor.follow_tables(&client),
+            monitor.follow_origins(&client),
             monitor.state.cluster.clone().run(client.clone()),
             (monitor.origin_addresses).follow_endpoints(|| monitor.list_origin_endpoints()),
             monitor.publish_tables(&client),
@@ -107,7 +111,17 @@ impl Monitor {
         );
     }
 
-    async fn follow_revocations(&self, client: &rpc::Client) {
+    /// Every origin is a contact.
+    async fn follow_tables(&self, client: &rpc::Client) {
+        let (cluster, (sender, contacts)) = (&self.state.cluster, watch::channel(Vec::new()));
+        let update_contacts = || drop(sender.send_replace(cluster.list_origins()));
+        tokio::join!(
+            cluster.watch_origins(update_contacts),
+            TableFollower::follow_revocations(client.clone(), cluster.clone(), contacts)
+        );
+    }
+
+    async fn follow_origins(&self, client: &rpc::Client) {
         loop {
             let origins = self.state.cluster.list_origins();
             let wait_for_other_origins = async {
@@ -117,7 +131,6 @@ impl Monitor {
             };
             let follow_origin = async |origin| {
                 tokio::join!(
-                    follow_revocations(client, origin),
                     self.poll_origin(client, origin),
                     self.slow_edges.follow_origin(client, origin)
                 )

@@ -17,10 +17,9 @@ use splitkey_link::{
     cluster_follower::ClusterFollower,
     digest::{TokenKey, TokenKeyId},
     fleet::{
-        AnnounceVersion, Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, HEARTBEAT_OFFSET, Heartbeat,
-        HeartbeatReply, Member, MembershipDelta, SendHeartbeat, ShareHeartbeat, VERSION_INTERVAL,
+        Change, Cursor, EdgeLoad, HEARTBEAT_INTERVAL, HEARTBEAT_OFFSET, Heartbeat, HeartbeatReply,
+        Member, MembershipDelta, SendHeartbeat, ShareHeartbeat,
     },
-    revocation::follow_revocations,
     rpc::{self, Rpc},
 };
 use tokio::{
@@ -131,9 +130,8 @@ impl Control {
         self.0.contacts.subscribe()
     }
 
-    /// See [`ClusterFollower::wait_for_other_cluster`].
-    pub async fn wait_for_other_cluster(&self) {
-        self.0.cluster.wait_for_other_cluster().await
+    pub fn get_cluster(&self) -> Arc<ClusterFollower> {
+        self.0.cluster.clone()
     }
 
     /// See [`ClusterFollower::update_configured_origins`].
@@ -177,7 +175,7 @@ impl Control {
             outcomes: watch::Sender::default(),
             contacts: Mutex::default(),
         });
-        // The cluster's first polls must go only to the contacts.
+        // The first polls of the tables need the contacts.
         let mut tasks = HashMap::new();
         sender.update_tasks(&mut tasks, None, 0);
         let (state, following_sender) = (self.0.clone(), sender.clone());
@@ -289,8 +287,6 @@ impl HeartbeatSender {
         let visit_index = visit_index.map(|index| index % slot_count.max(origins.len()));
         let visit_index = visit_index.filter(|index| *index < origins.len());
         polled.extend(visit_index.map(|index| origins.swap_remove(index)));
-        (self.state.cluster)
-            .set_skipped_origins(origins.into_iter().map(|origin| origin.name).collect());
         tasks.retain(|origin, _| polled.contains(origin));
         self.outcomes.send_if_modified(|outcomes| {
             outcomes.retain(|name, _| {
@@ -324,18 +320,14 @@ impl HeartbeatSender {
     }
 
     async fn follow_origin(self: Arc<Self>, origin: Endpoint) {
-        tokio::join!(
-            (self.state.stop_signal)
-                .run_until_cancelled(self.clone().send_heartbeats(origin.clone())),
-            follow_revocations(&self.client, &origin)
-        );
+        (self.state.stop_signal)
+            .run_until_cancelled(self.clone().send_heartbeats(origin))
+            .await;
     }
 
     async fn send_heartbeats(self: Arc<Self>, origin: Endpoint) {
         let mut source_guard = None;
         let (mut is_failing, mut is_periodic) = (false, false);
-        // The origin process, by its token key, that was last told the version, and when.
-        let mut announcement: Option<(TokenKeyId, Instant)> = None;
         // The last origin process that has lacked the route of shared heartbeats.
         let (mut outdated_key_id, mut last_key_id) = (None, None);
         loop {
@@ -366,13 +358,6 @@ impl HeartbeatSender {
                 _ => {}
             }
             is_failing = result.is_err();
-            if let Ok(key_id) = result
-                && announcement
-                    .is_none_or(|(id, time)| id != key_id || time.elapsed() >= VERSION_INTERVAL)
-            {
-                announcement = Some((key_id, Instant::now()));
-                tokio::spawn(self.clone().announce_version(origin.clone()));
-            }
             source_guard = source_guard.filter(|_| !is_failing);
             let is_starting =
                 self.start_time.elapsed() < START_UP_TIME && (is_failing || source_guard.is_some());
@@ -407,13 +392,6 @@ impl HeartbeatSender {
                 return;
             }
         }
-    }
-
-    /// A failure only leaves the version out of the status.
-    async fn announce_version(self: Arc<Self>, origin: Endpoint) {
-        let version = env!("CARGO_PKG_VERSION").to_owned();
-        let call = self.client.invoke(AnnounceVersion, &origin, &version);
-        let _ = timeout(HEARTBEAT_TIMEOUT, call).await;
     }
 
     async fn send_heartbeat(

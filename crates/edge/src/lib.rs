@@ -18,5 +18,6 @@ mod plain_http;
 mod redirect;
 pub mod relay;
 mod slow_origins;
+mod tables;
 mod takedown;
 mod token_keys;

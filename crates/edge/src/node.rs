@@ -1,6 +1,6 @@
 //! Starts an edge's modules and connects them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use splitkey_link::{Credentials, Endpoint, Listeners, NodeListener, fleet::EdgeLoad};
@@ -15,8 +15,10 @@ use crate::{
     disk_space,
     fill::Upstream,
     lease::LeaseRenewer,
-    plain_http, redirect,
+    plain_http::PlainHttpTable,
+    redirect,
     relay::{self, Relay, RelayInputs},
+    tables::{EdgeTables, delay_origins},
 };
 
 /// Digest-mode connections that may wait between a worker and the `digest` module.
@@ -76,17 +78,19 @@ impl EdgeNode {
             drain_signal: digest_drain_signal.clone(),
         };
         digest_server.start(digest_receiver, config.relay.workers)?;
+        let load_signal = CancellationToken::new();
         let inputs = RelayInputs {
             listen_address: config.https_address,
             credentials: credentials.clone(),
-            origins: control.subscribe_origins(),
+            origins: delay_origins(control.subscribe_origins(), load_signal.clone()),
             distances,
             cache: cache.clone(),
             digest_clients: digest_sender,
         };
         let relay = relay::start(config.relay.clone(), inputs, listeners)
             .context("keys `https_address` and `relay`")?;
-        if let Some(address) = config.http_address {
+        let plain_http = (config.http_address).map(|_| Arc::<PlainHttpTable>::default());
+        if let Some((address, table)) = config.http_address.zip(plain_http.as_ref()) {
             let listener = listeners.bind(address).context("key `http_address`")?;
             let https_address = config
                 .public_addresses
@@ -95,10 +99,7 @@ impl EdgeNode {
             splitkey_link::spawn_supervised(redirect::serve_redirects(
                 listener,
                 https_address.port(),
-                plain_http::follow_servers(
-                    splitkey_link::rpc::Client::new(credentials.clone()),
-                    control.subscribe_contacts(),
-                ),
+                table.servers.subscribe(),
             ));
         }
 
@@ -161,16 +162,15 @@ impl EdgeNode {
         splitkey_link::spawn_supervised(async move {
             handover_signal.run_until_cancelled(announcements).await;
         });
-        splitkey_link::spawn_supervised(crate::blocks::follow_blocks(
-            node.relay.clone(),
-            client.clone(),
-            node.control.subscribe_contacts(),
-        ));
-        splitkey_link::spawn_supervised(crate::takedown::remove_taken_down_blobs(
-            node.cache.clone(),
-            client,
-            node.control.clone(),
-        ));
+        let tables = EdgeTables {
+            control: node.control.clone(),
+            relay: node.relay.clone(),
+            cache: node.cache.clone(),
+            plain_http,
+            handover_signal: node.handover_signal.clone(),
+            load_signal,
+        };
+        splitkey_link::spawn_supervised(tables.follow_origins(client));
         Ok(node)
     }
 

@@ -38,6 +38,7 @@ pub mod sealed_records;
 mod size;
 pub mod slow_origins;
 mod supervision;
+pub mod tables;
 mod task_queue;
 mod tcp_option;
 mod tick;

@@ -10,6 +10,14 @@ use crate::{
 /// A lower-case host name to the `http://` URL, without a trailing slash, of the site's own plain server.
 pub type PlainHttpServers = BTreeMap<String, String>;
 
+pub fn compute_version(servers: &PlainHttpServers) -> u64 {
+    let encoding = postcard::to_vec(servers).expect("the type has a postcard encoding");
+    u64::from_le_bytes(std::array::from_fn({
+        let hash = blake3::hash(&encoding);
+        move |index| hash.as_bytes()[index]
+    }))
+}
+
 /// Returns the `plain_http` table of the site's settings, after a read barrier.
 pub struct FetchPlainHttpServers;
 

@@ -3,17 +3,22 @@
 //! They ask every origin and take the union, so that no origin can withhold a revocation, whether
 //! it is cut off, removed or itself the subject.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    time::Duration,
+};
 
-use http::StatusCode;
+use anyhow::Context;
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Endpoint, Rate, Role,
-    rpc::{Client, Error, Limits, Route, Rpc},
+    Credentials, Endpoint, Rate, Role,
+    rpc::{Client, Limits, Route, Rpc},
+    tables::{Table, messages::TableVersions},
 };
-
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Takes the version of the last list from this origin, if any. The origin replies once its list has
 /// another version, or with `None` after [`Self::MAX_WAIT`].
@@ -47,43 +52,50 @@ pub struct RevocationList {
     pub keys: BTreeSet<String>,
 }
 
-/// Adds the revocations that `origin` knows to the credentials of `client`, until the future is dropped.
-pub async fn follow_revocations(client: &Client, origin: &Endpoint) {
-    let credentials = client.credentials();
-    let identity = credentials.identity();
-    let own_key = identity.role.format_revocation_key(&identity.name);
-    let (mut version, mut was_forbidden) = (None, false);
-    loop {
-        let next_poll = tokio::time::sleep(MIN_POLL_INTERVAL);
-        let result = client.invoke(PollRevocations, origin, &version).await;
-        was_forbidden &= result.is_err();
-        match result {
-            Ok(Some(list)) => {
-                let is_revoked = list.keys.contains(&own_key);
-                let has_changed = !is_revoked && version != Some(list.version);
-                // An origin that answers this node again has another list, whatever its version.
-                version = (!is_revoked).then_some(list.version);
-                credentials.is_own_name_revoked.send_replace(is_revoked);
-                credentials.add_revocations(list.keys);
-                // An open poll reports the next revocation without delay.
-                if has_changed {
-                    continue;
-                }
-            }
-            Ok(None) => {}
-            Err(Error::Status {
-                status: StatusCode::FORBIDDEN,
-                ..
-            }) => {
-                // A connection from before a CA rotation gets it once too, and is then closed.
-                if std::mem::replace(&mut was_forbidden, true) {
-                    version = None;
-                    credentials.is_own_name_revoked.send_replace(true);
-                }
-            }
-            // The caller's other requests report an unreachable origin.
-            Err(_) => tokio::time::sleep(MIN_POLL_INTERVAL).await,
+pub fn compute_version(keys: &BTreeSet<String>) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(keys)
+}
+
+/// Adds the origins' lists to a node's credentials.
+pub(crate) struct RevocationTable {
+    credentials: Credentials,
+    /// Of the lists that have been added.
+    versions: Mutex<HashSet<u64>>,
+}
+
+impl RevocationTable {
+    pub fn new(credentials: &Credentials) -> Self {
+        Self {
+            credentials: credentials.clone(),
+            versions: Mutex::default(),
         }
-        next_poll.await;
+    }
+}
+
+impl Table for RevocationTable {
+    fn select_version(&self, versions: &TableVersions) -> u64 {
+        versions.revocations
+    }
+
+    /// An origin that answers a revoked node again has another list, whatever its version.
+    fn has_version(&self, version: u64) -> bool {
+        !self.credentials.is_own_name_revoked() && self.versions.lock().contains(&version)
+    }
+
+    fn fetch_update<'a>(
+        &'a self,
+        client: &'a Client,
+        origin: &'a Endpoint,
+    ) -> BoxFuture<'a, anyhow::Result<()>> {
+        async move {
+            let list = client.invoke(PollRevocations, origin, &None).await?;
+            let list = list.context("the reply has no list")?;
+            let own_key = self.credentials.identity().format_revocation_key();
+            (self.credentials.is_own_name_revoked).send_replace(list.keys.contains(&own_key));
+            self.credentials.add_revocations(list.keys);
+            self.versions.lock().insert(list.version);
+            Ok(())
+        }
+        .boxed()
     }
 }

@@ -21,4 +21,5 @@ mod replacement_notices;
 pub mod restart_intent;
 mod saved_pins;
 mod successor;
+mod table_versions;
 mod traffic;

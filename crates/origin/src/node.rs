@@ -198,6 +198,12 @@ impl OriginNode {
             config.input_interval,
         )?;
 
+        let table_routes = crate::table_versions::create_routes(
+            catalog.clone(),
+            client_controls.clone(),
+            admission.clone(),
+            evidence.clone(),
+        );
         let archive = Archive::open(&config.data_directory);
         let reporter = Reporter {
             name: name.clone(),
@@ -243,6 +249,7 @@ impl OriginNode {
             has_caught_up.clone(),
         )
         .merge(catalog.router())
+        .merge(table_routes)
         .merge(crate::replacement_notices::start(
             &catalog,
             credentials,

@@ -29,7 +29,7 @@ def is_refused(peer, edge):
     return True
 
 
-@pytest.mark.bug("X800", xfail=True, strict=False)
+@pytest.mark.bug("X800")
 def test_contacts_withhold_revocation():
     with FleetCluster(8, 54) as cluster:
         cluster.wait_for_contacts()

@@ -32,7 +32,7 @@ def has_content(edge):
     return False
 
 
-@pytest.mark.bug("B623", xfail=True)
+@pytest.mark.bug("B623")
 def test_contacts_withhold_takedown():
     with FleetCluster(8, 54) as cluster:
 

@@ -26,7 +26,7 @@ def measure_block_delay(cluster, network_count):
     return measure_wait_time(lambda: cluster.sum_metrics(edge, "edge_blocked_networks") == network_count, 30, 0.02)
 
 
-@pytest.mark.bug("B625", xfail=True)
+@pytest.mark.bug("B625")
 def test_cut_off_origins_delay_blocks():
     with FleetCluster(8, 1, 4) as cluster:
         cluster.wait_for_read_groups()

@@ -81,6 +81,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         PollTakedowns::ROUTE,
         PollTakedownChanges::ROUTE,
         PollRevocations::ROUTE,
+        splitkey_link::tables::messages::PollTables::ROUTE,
         PollCluster::ROUTE,
         PollMembers::ROUTE,
         splitkey_link::cluster_follower::notice::FetchClusterNotice::ROUTE,

@@ -113,9 +113,14 @@ impl FaultyEdge {
             public_addresses: config.public_addresses.clone(),
         };
         let load_relay = relay.clone();
-        control.start(&config.control, &credentials, placement, move || {
+        let client = control.start(&config.control, &credentials, placement, move || {
             load_relay.get_load()
         });
+        tokio::spawn(splitkey_link::tables::TableFollower::follow_revocations(
+            client,
+            control.get_cluster(),
+            control.subscribe_contacts(),
+        ));
         Ok(Self {
             cache,
             relay,

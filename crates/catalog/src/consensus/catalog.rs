@@ -208,6 +208,12 @@ impl Catalog {
         )
     }
 
+    /// Returns the version of [`Self::wait_for_cluster_report`] once it differs from `known_version`,
+    /// without a read barrier.
+    pub async fn wait_for_cluster_version(&self, known_version: Option<u64>) -> u64 {
+        self.node.wait_for_cluster_version(known_version).await
+    }
+
     /// Returns the cluster's identity and members after a read barrier, once their version differs
     /// from `known_version` or the poll's time has ended. The state is the one that they come from.
     pub async fn wait_for_cluster_report(

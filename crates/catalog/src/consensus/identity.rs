@@ -171,32 +171,36 @@ impl Node {
         }
     }
 
+    /// Returns the version of this origin's [`ClusterReport`] once it differs from `known_version`.
+    pub async fn wait_for_cluster_version(&self, known_version: Option<u64>) -> u64 {
+        let (mut states, mut views) = (
+            self.storage.state.subscribe_applied(),
+            self.view.subscribe(),
+        );
+        let mut replacements = self.replacement.subscribe();
+        loop {
+            let applied = states.borrow_and_update().clone();
+            let version = (self.create_cluster_report(&applied, &ExpectedCluster::AnySite)).version;
+            if Some(version) != known_version {
+                return version;
+            }
+            drop(applied);
+            // The view changes with an origin's address.
+            tokio::select! {
+                _ = states.changed() => {}
+                _ = views.changed() => {}
+                _ = replacements.changed() => {}
+            }
+        }
+    }
+
     /// Answers [`PollCluster`], and returns the state that the report describes.
     pub async fn wait_for_cluster_report(
         &self,
         expected: &ExpectedCluster,
         known_version: Option<u64>,
     ) -> Result<(ClusterReport, Arc<Applied>), Unavailable> {
-        let (mut states, mut views) = (
-            self.storage.state.subscribe_applied(),
-            self.view.subscribe(),
-        );
-        let mut replacements = self.replacement.subscribe();
-        let change = async {
-            loop {
-                let applied = states.borrow_and_update().clone();
-                if Some(self.create_cluster_report(&applied, expected).version) != known_version {
-                    return;
-                }
-                drop(applied);
-                // The view changes with an origin's address.
-                tokio::select! {
-                    _ = states.changed() => {}
-                    _ = views.changed() => {}
-                    _ = replacements.changed() => {}
-                }
-            }
-        };
+        let change = self.wait_for_cluster_version(known_version);
         let _ = tokio::time::timeout(PollCluster::MAX_WAIT, change).await;
         let applied = self.wait_for_barrier().await?;
         Ok((self.create_cluster_report(&applied, expected), applied))

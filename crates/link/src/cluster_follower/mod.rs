@@ -6,11 +6,7 @@ pub mod notice;
 mod record_file;
 mod state;
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::{sync::watch, time::sleep};
@@ -26,7 +22,7 @@ pub use self::{
     state::ClusterRecord,
 };
 use crate::{
-    Credentials, Endpoint, ExpectedCluster,
+    ClusterIdentity, Credentials, Endpoint, ExpectedCluster,
     rpc::{Client, Error},
     spawn_supervised,
 };
@@ -77,14 +73,14 @@ impl ClusterFollower {
         self.state.borrow().list_serving_origins()
     }
 
-    /// Returns once the node follows another cluster or epoch than at the first poll of this future.
-    pub async fn wait_for_other_cluster(&self) {
-        let get_identity = |state: &FollowerState| Some(state.record.checkpoint?.identity);
+    pub fn get_identity(&self) -> Option<ClusterIdentity> {
+        self.state.borrow().record.get_identity()
+    }
+
+    /// Returns once the node follows another cluster or epoch than `identity`.
+    pub async fn wait_for_other_cluster(&self, identity: Option<ClusterIdentity>) {
         let mut states = self.state.subscribe();
-        let identity = get_identity(&states.borrow());
-        let _ = states
-            .wait_for(|state| get_identity(state) != identity)
-            .await;
+        let _ = (states.wait_for(|state| state.record.get_identity() != identity)).await;
     }
 
     /// Calls `handle_change` now and whenever [`Self::list_origins`] may have changed. Never returns.
@@ -105,15 +101,30 @@ impl ClusterFollower {
         (self.state).send_modify(|state| state.update_configured_origins(origins));
     }
 
-    /// Stops polling these origins while they are followed. The caller must vary them, so that a
-    /// cluster that replaces the site is found on any origin.
-    pub fn set_skipped_origins(&self, names: BTreeSet<String>) {
-        (self.state).send_if_modified(|state| {
-            std::mem::replace(&mut state.skipped_names, names) != state.skipped_names
-        });
+    /// A followed origin is asked for its report only if it announces another version than the record's.
+    /// `None` is an unknown version.
+    pub(crate) fn announce_version(&self, name: &str, version: Option<u64>) {
+        (self.state).send_if_modified(|state| state.announce_version(name, version));
     }
 
-    /// Polls the origins and saves the record. Never returns.
+    pub(crate) fn withdraw_version(&self, name: &str) {
+        (self.state).send_if_modified(|state| state.announced_versions.remove(name).is_some());
+    }
+
+    /// Announces `version`, if any, again at each new checkpoint, which its origin may not satisfy.
+    /// Never returns.
+    pub(crate) async fn watch_announced_version(&self, name: &str, version: Option<u64>) {
+        let mut states = self.state.subscribe();
+        while version.is_some() {
+            let checkpoint = states.borrow().record.checkpoint;
+            self.announce_version(name, version);
+            let _ = (states.wait_for(|state| state.record.checkpoint != checkpoint)).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Polls the origins and saves the record. A [`TableFollower`](crate::tables::TableFollower) must run
+    /// beside it. Never returns.
     pub async fn run(self: Arc<Self>, client: Client) {
         let mut polls = HashMap::new();
         let update_polls = || {
@@ -159,17 +170,35 @@ impl ClusterFollower {
 
     async fn poll_origin(self: Arc<Self>, client: Client, origin: Endpoint) {
         let (mut known_version, mut logged_refusal, mut source_index) = (None, None, 0);
+        let mut failure_count = 0_u32;
         loop {
             let next_poll = sleep(MIN_POLL_INTERVAL);
-            let expected = self.state.borrow().record.get_expected_cluster();
+            let (expected, identity, announcement) = {
+                let FollowerState {
+                    record,
+                    announced_versions,
+                    ..
+                } = &*self.state.borrow();
+                let announcement = announced_versions.get(&origin.name).copied();
+                (
+                    record.get_expected_cluster(),
+                    record.get_identity(),
+                    announcement,
+                )
+            };
             let query = ClusterQuery {
                 expected,
-                known_version: known_version.take(),
+                known_version: known_version.take().filter(|_| announcement.is_none()),
             };
             let result = tokio::select! {
                 result = fetch_report(&client, &origin, &query) => result,
-                () = self.wait_for_other_cluster() => continue,
+                () = self.wait_for_other_cluster(identity) => continue,
             };
+            // An origin without a quorum announces its last version to every edge.
+            failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
+            if failure_count > 1 && announcement.is_some() && self.state.borrow().has_report() {
+                sleep(MIN_POLL_INTERVAL * failure_count.min(16)).await;
+            }
             // The node's other requests report an unreachable origin.
             if let Err(error) = &result
                 && error.is_unknown_route()
@@ -180,7 +209,7 @@ impl ClusterFollower {
             if let Ok(report) = result {
                 let (version, mismatch) = (report.version, report.mismatch);
                 let sources = self.state.borrow().list_notice_sources(&report);
-                let outcome = self.apply_report(&origin.name, expected, report);
+                let outcome = self.apply_report(&origin.name, expected, announcement, report);
                 if outcome != ReportOutcome::Outdated {
                     known_version = Some(version);
                     let refusal = match outcome {
@@ -206,12 +235,16 @@ impl ClusterFollower {
         &self,
         reporter: &str,
         expected: ExpectedCluster,
+        announcement: Option<Option<u64>>,
         report: ClusterReport,
     ) -> ReportOutcome {
         let mut outcome = ReportOutcome::Outdated;
         self.state.send_modify(|state| {
-            let previous = state.record.checkpoint.map(|known| known.identity);
+            let (previous, version) = (state.record.get_identity(), report.version);
             outcome = state.apply_report(reporter, expected, report);
+            if outcome != ReportOutcome::Outdated {
+                state.confirm_version(reporter, announcement, version);
+            }
             self.credentials.require_cluster(state.create_requirement());
             if let Some(known) = state.record.checkpoint
                 && previous != Some(known.identity)

@@ -1,11 +1,11 @@
 //! Decides from the origins' reports which of them an edge or a DNS server uses. No I/O.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::messages::ClusterReport;
-use crate::{Checkpoint, ClusterRequirement, Endpoint, ExpectedCluster};
+use crate::{Checkpoint, ClusterIdentity, ClusterRequirement, Endpoint, ExpectedCluster};
 
 /// The newest report that satisfied the previous record.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,10 @@ pub struct ClusterRecord {
 }
 
 impl ClusterRecord {
+    pub fn get_identity(&self) -> Option<ClusterIdentity> {
+        self.checkpoint.map(|checkpoint| checkpoint.identity)
+    }
+
     pub fn get_expected_cluster(&self) -> ExpectedCluster {
         (self.checkpoint).map_or(ExpectedCluster::AnySite, ExpectedCluster::Site)
     }
@@ -69,8 +73,10 @@ pub struct FollowerState {
     refused_names: BTreeSet<String>,
     /// The origins whose last report preceded the current epoch.
     unconfirmed_names: BTreeSet<String>,
-    /// The origins that need no poll while they are followed.
-    pub skipped_names: BTreeSet<String>,
+    /// That of the report from which `record` comes.
+    record_version: Option<u64>,
+    /// By origin name, the versions that differ from it and need a report. `None` is an unknown one.
+    pub announced_versions: BTreeMap<String, Option<u64>>,
     /// The members of a replaced cluster that still need a notice, and that no poll reaches.
     pub former_members: Vec<Endpoint>,
 }
@@ -93,7 +99,8 @@ impl FollowerState {
             discovers_origins,
             refused_names: BTreeSet::new(),
             unconfirmed_names: BTreeSet::new(),
-            skipped_names: BTreeSet::new(),
+            record_version: None,
+            announced_versions: BTreeMap::new(),
             former_members: Vec::new(),
         }
     }
@@ -173,9 +180,29 @@ impl FollowerState {
     pub fn list_due_origins(&self) -> Vec<Endpoint> {
         let (mut origins, followed) = (self.list_polled_origins(), self.list_followed_origins());
         origins.retain(|origin| {
-            !(self.skipped_names.contains(&origin.name) && followed.contains(origin))
+            self.announced_versions.contains_key(&origin.name) || !followed.contains(origin)
         });
         origins
+    }
+
+    /// Returns whether [`Self::announced_versions`] have changed. An origin with the record's version has
+    /// the record's report, and so satisfies the record.
+    pub fn announce_version(&mut self, name: &str, version: Option<u64>) -> bool {
+        if version.is_some() && version == self.record_version {
+            return self.announced_versions.remove(name).is_some();
+        }
+        self.announced_versions.insert(name.into(), version) != Some(version)
+    }
+
+    /// Follows a report with `version`. `requested` is the announcement that preceded its request.
+    pub fn confirm_version(&mut self, name: &str, requested: Option<Option<u64>>, version: u64) {
+        if [requested, Some(Some(version))].contains(&self.announced_versions.get(name).copied()) {
+            self.announced_versions.remove(name);
+        }
+    }
+
+    pub fn has_report(&self) -> bool {
+        self.record_version.is_some()
     }
 
     pub fn create_requirement(&self) -> ClusterRequirement {
@@ -229,6 +256,7 @@ impl FollowerState {
                 members: report.members,
                 revoked_origins,
             };
+            self.record_version = Some(report.version);
             self.may_have_outdated_members = false;
             self.forget_unlisted_nonmembers();
             let polled = self.list_polled_origins();
@@ -326,13 +354,28 @@ mod tests {
     }
 
     #[test]
-    fn skipped_origin_is_polled_again_after_a_replacement() {
+    fn followed_origin_is_polled_again_after_a_replacement() {
         let mut state = create_state("abc");
-        state.skipped_names = ["b".into(), "c".into()].into();
         poll_origin(&mut state, "a", "ab", create_checkpoint(1, 0, 0));
-        assert_eq!(state.list_due_origins(), create_endpoints("ac"));
+        assert_eq!(state.list_due_origins(), create_endpoints("c"));
         poll_origin(&mut state, "c", "bc", create_checkpoint(1, 5, 5));
         assert_eq!(state.list_due_origins(), create_endpoints("ab"));
+    }
+
+    #[test]
+    fn followed_origin_is_polled_until_a_report_follows_its_last_announcement() {
+        let mut state = create_state("abc");
+        poll_origin(&mut state, "a", "abc", create_checkpoint(1, 0, 0));
+        for (name, version) in [("a", Some(0)), ("b", Some(1)), ("c", None)] {
+            state.announce_version(name, version);
+        }
+        assert_eq!(state.list_due_origins(), create_endpoints("bc"));
+        state.announce_version("b", Some(2));
+        state.confirm_version("b", Some(Some(1)), 1);
+        state.confirm_version("c", Some(None), 1);
+        assert_eq!(state.list_due_origins(), create_endpoints("b"));
+        state.confirm_version("b", Some(Some(2)), 3);
+        assert_eq!(state.list_due_origins(), []);
     }
 
     #[test]

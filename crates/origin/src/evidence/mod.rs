@@ -24,7 +24,7 @@ use splitkey_admin_api::{
 };
 use splitkey_link::{
     fleet::{AnnounceVersion, EdgeStatus, VERSION_INTERVAL},
-    rpc::Routes,
+    rpc::{Rejection, Routes},
 };
 
 use self::ledger::LedgerEntry;
@@ -185,16 +185,20 @@ impl Evidence {
                 Ok(())
             })
             .add_rpc(AnnounceVersion, async move |edge, version: String| {
-                let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b".+-".contains(&byte);
-                if version.len() > MAX_VERSION_LENGTH || !version.bytes().all(is_valid) {
-                    let message = format!(
-                        "expected a version of at most {MAX_VERSION_LENGTH} letters, digits and \".+-\""
-                    );
-                    return Err((StatusCode::BAD_REQUEST, message));
-                }
-                evidence.get_record(&edge.name).lock().version = Some((version, Instant::now()));
-                Ok(())
+                evidence.record_release(&edge.name, &version)
             })
+    }
+
+    pub(crate) fn record_release(&self, edge_name: &str, version: &str) -> Result<(), Rejection> {
+        let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b".+-".contains(&byte);
+        if version.len() > MAX_VERSION_LENGTH || !version.bytes().all(is_valid) {
+            let message = format!(
+                "expected a version of at most {MAX_VERSION_LENGTH} letters, digits and \".+-\""
+            );
+            return Err((StatusCode::BAD_REQUEST, message));
+        }
+        self.get_record(edge_name).lock().version = Some((version.into(), Instant::now()));
+        Ok(())
     }
 
     fn list_cuts(&self) -> Vec<(String, CutEvidence)> {

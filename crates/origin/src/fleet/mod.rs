@@ -9,7 +9,6 @@ mod slow_edges;
 mod slow_origins;
 
 use std::{
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     time::Instant,
 };
@@ -27,7 +26,7 @@ use splitkey_link::{
         Cursor, EdgeStatus, FleetStatus, GetFleetStatus, Heartbeat, HeartbeatReply, SendHeartbeat,
         ShareHeartbeat, SharedHeartbeatReply,
     },
-    revocation::{PollRevocations, RevocationList},
+    revocation::{self, PollRevocations, RevocationList},
     rpc::{self, Rejection, Routes},
     validate_name,
 };
@@ -245,7 +244,7 @@ async fn wait_for_revocations(
     loop {
         let state = states.borrow_and_update().clone();
         let keys = state.get_revoked_edges();
-        let version = BuildHasherDefault::<DefaultHasher>::new().hash_one(keys);
+        let version = revocation::compute_version(keys);
         if Some(version) != known_version {
             let keys = keys.clone();
             return Some(RevocationList { version, keys });

@@ -27,9 +27,10 @@ struct BlockIndexer {
     version: watch::Sender<BlockListVersion>,
 }
 
-/// Keeps `list` up to date on the current tokio runtime, and returns the edges' routes.
+/// Keeps `list` and `version` up to date on the current tokio runtime, and returns the edges' routes.
 pub(super) fn start_indexer(
     list: Arc<ArcSwap<BlockList>>,
+    version: watch::Sender<BlockListVersion>,
     catalog: Catalog,
     admission: Admission,
 ) -> Routes {
@@ -38,7 +39,7 @@ pub(super) fn start_indexer(
         catalog,
         source: Mutex::default(),
         list,
-        version: watch::Sender::default(),
+        version,
     });
     let (follower, versions) = (indexer.clone(), indexer.version.subscribe());
     splitkey_link::spawn_supervised(async move {

@@ -12,9 +12,15 @@ mod usage;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use splitkey_catalog::Catalog;
-use splitkey_link::rpc::{self, Routes};
+use parking_lot::Mutex;
+use splitkey_catalog::{Catalog, CatalogState};
+use splitkey_link::{
+    blocks::BlockListVersion,
+    plain_http::PlainHttpServers,
+    rpc::{self, Routes},
+};
 use splitkey_network::BlockList;
+use tokio::sync::watch;
 
 use self::allowance::ClientUsage;
 pub use self::statistics::Statistics;
@@ -31,9 +37,20 @@ use crate::admission::Admission;
 pub struct ClientControls {
     pub(crate) block_list: Arc<ArcSwap<BlockList>>,
     pub(crate) usage: Arc<ClientUsage>,
+    block_version: watch::Sender<BlockListVersion>,
+    plain_http_servers: Arc<Mutex<plain_http::ServerCache>>,
 }
 
 impl ClientControls {
+    pub(crate) fn subscribe_block_version(&self) -> watch::Receiver<BlockListVersion> {
+        self.block_version.subscribe()
+    }
+
+    /// Returns the same `Arc` while the settings are unchanged.
+    pub(crate) fn get_plain_http_servers(&self, state: &CatalogState) -> Arc<PlainHttpServers> {
+        (self.plain_http_servers.lock()).get_servers(state.get_site_settings())
+    }
+
     /// Follows the catalog on the current tokio runtime, and returns the routes for other nodes.
     pub(crate) fn start(
         &self,
@@ -41,12 +58,21 @@ impl ClientControls {
         admission: Admission,
         client: rpc::Client,
     ) -> Routes {
-        blocks::start_indexer(self.block_list.clone(), catalog.clone(), admission.clone())
-            .merge(plain_http::create_routes(catalog.clone(), admission))
-            .merge(exchange::start_exchange(
-                self.usage.clone(),
-                client,
-                catalog.clone(),
-            ))
+        blocks::start_indexer(
+            self.block_list.clone(),
+            self.block_version.clone(),
+            catalog.clone(),
+            admission.clone(),
+        )
+        .merge(plain_http::create_routes(
+            self.plain_http_servers.clone(),
+            catalog.clone(),
+            admission,
+        ))
+        .merge(exchange::start_exchange(
+            self.usage.clone(),
+            client,
+            catalog.clone(),
+        ))
     }
 }

@@ -14,27 +14,30 @@ use crate::{admission::Admission, operations::reject_as_unavailable};
 
 /// Settings can have 1 MiB, so they are parsed only when they have changed.
 #[derive(Default)]
-struct ServerCache {
+pub(super) struct ServerCache {
     settings_text: Arc<str>,
-    servers: PlainHttpServers,
+    servers: Arc<PlainHttpServers>,
 }
 
 impl ServerCache {
-    fn get_servers(&mut self, settings_text: &Arc<str>) -> PlainHttpServers {
+    pub fn get_servers(&mut self, settings_text: &Arc<str>) -> Arc<PlainHttpServers> {
         if !Arc::ptr_eq(&self.settings_text, settings_text) {
             self.settings_text = settings_text.clone();
             let settings = Settings::parse(settings_text).unwrap_or_default();
-            self.servers = settings.into_plain_http_servers();
+            self.servers = settings.into_plain_http_servers().into();
         }
         self.servers.clone()
     }
 }
 
-pub(super) fn create_routes(catalog: Catalog, admission: Admission) -> Routes {
-    let cache = Arc::new(Mutex::new(ServerCache::default()));
+pub(super) fn create_routes(
+    cache: Arc<Mutex<ServerCache>>,
+    catalog: Catalog,
+    admission: Admission,
+) -> Routes {
     Routes::default().add_rpc(FetchPlainHttpServers, async move |edge, ()| {
         let state = (catalog.read_barrier().await).map_err(reject_as_unavailable)?;
-        let servers = cache.lock().get_servers(state.get_site_settings());
+        let servers = Arc::unwrap_or_clone(cache.lock().get_servers(state.get_site_settings()));
         let length = estimate_wire_length(&servers);
         (admission.admit_reply(&edge.name, length, !servers.is_empty())).await;
         Ok(servers)
