@@ -17,6 +17,7 @@ pub mod node;
 mod plain_http;
 mod redirect;
 pub mod relay;
+mod shared_revocations;
 mod slow_origins;
 mod tables;
 mod takedown;

@@ -166,11 +166,12 @@ impl EdgeNode {
             control: node.control.clone(),
             relay: node.relay.clone(),
             cache: node.cache.clone(),
+            data_directory: config.data_directory.clone(),
             plain_http,
             handover_signal: node.handover_signal.clone(),
             load_signal,
         };
-        splitkey_link::spawn_supervised(tables.follow_origins(client));
+        splitkey_link::spawn_supervised(tables.run(client));
         Ok(node)
     }
 

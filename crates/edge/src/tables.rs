@@ -1,6 +1,6 @@
 //! Keeps this edge's tables up to date, and delays its first client until it has them.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use splitkey_link::{
     Endpoint, rpc,
@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     blocks::BlockTable, cache::Cache, control::Control, plain_http::PlainHttpTable, relay::Relay,
-    takedown::TakedownTable,
+    shared_revocations::share_revocations, takedown::TakedownTable,
 };
 
 /// A long table, or origins without a quorum, delay the start by no more. Origins enforce each table
@@ -39,6 +39,7 @@ pub(crate) struct EdgeTables {
     pub control: Control,
     pub relay: Relay,
     pub cache: Cache,
+    pub data_directory: PathBuf,
     pub plain_http: Option<Arc<PlainHttpTable>>,
     pub handover_signal: CancellationToken,
     /// Cancelled once the edge has every table.
@@ -47,8 +48,23 @@ pub(crate) struct EdgeTables {
 
 impl EdgeTables {
     /// Never returns.
-    pub async fn follow_origins(self, client: rpc::Client) {
-        let blocks = Arc::new(BlockTable::new(self.relay));
+    pub async fn run(self, client: rpc::Client) {
+        let sharing = async {
+            self.load_signal.cancelled().await;
+            let contacts = self.control.subscribe_contacts();
+            share_revocations(
+                &self.data_directory,
+                &client,
+                contacts,
+                &self.handover_signal,
+            )
+            .await
+        };
+        tokio::join!(self.follow_origins(&client), sharing);
+    }
+
+    async fn follow_origins(&self, client: &rpc::Client) {
+        let blocks = Arc::new(BlockTable::new(self.relay.clone()));
         loop {
             let takedowns = Arc::new(TakedownTable::new(self.handover_signal.clone()));
             let mut tables: Vec<Arc<dyn Table>> = vec![blocks.clone(), takedowns.clone()];

@@ -72,7 +72,7 @@ impl ClusterReport {
     }
 }
 
-/// What release 0.4.0 has instead of [`PollCluster`]. It takes the known version.
+/// What release 0.4.0 has instead of [`PollCluster`]. It is always refused.
 pub struct PollMembers;
 
 impl Rpc for PollMembers {
@@ -81,19 +81,5 @@ impl Rpc for PollMembers {
         ..PollRevocations::ROUTE
     };
     type Request = Option<u64>;
-    type Reply = MemberReport;
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct MemberReport {
-    pub version: u64,
-    pub members: Vec<Endpoint>,
-    /// Only followers of release 0.4.0 read it.
-    pub history: Option<HistoryId>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct HistoryId {
-    pub first_nonce: u128,
-    pub loss_date: u64,
+    type Reply = ();
 }

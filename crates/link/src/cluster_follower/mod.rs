@@ -13,7 +13,7 @@ use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::{
-    messages::{ClusterQuery, ClusterReport, PollCluster, PollMembers},
+    messages::{ClusterQuery, ClusterReport, PollCluster},
     notice::transfer_notice,
     state::{FollowerState, ReportOutcome},
 };
@@ -22,13 +22,11 @@ pub use self::{
     state::ClusterRecord,
 };
 use crate::{
-    ClusterIdentity, Credentials, Endpoint, ExpectedCluster,
-    rpc::{Client, Error},
-    spawn_supervised,
+    ClusterIdentity, Credentials, Endpoint, ExpectedCluster, rpc::Client, spawn_supervised,
 };
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// For an origin of a release before 0.4.0. Each such poll logs an error.
+/// For an origin of a release before 0.5.0. Each such poll logs an error.
 const UNSUPPORTED_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// For each member of a replaced cluster that the configuration does not list.
@@ -191,7 +189,7 @@ impl ClusterFollower {
                 known_version: known_version.take().filter(|_| announcement.is_none()),
             };
             let result = tokio::select! {
-                result = fetch_report(&client, &origin, &query) => result,
+                result = client.invoke(PollCluster, &origin, &query) => result,
                 () = self.wait_for_other_cluster(identity) => continue,
             };
             // An origin without a quorum announces its last version to every edge.
@@ -278,26 +276,5 @@ impl ClusterFollower {
                 _ => saved_record = record,
             }
         }
-    }
-}
-
-/// An origin of release 0.4.0 can be a member only of a cluster without an identity.
-async fn fetch_report(
-    client: &Client,
-    origin: &Endpoint,
-    query: &ClusterQuery,
-) -> Result<ClusterReport, Error> {
-    match client.invoke(PollCluster, origin, query).await {
-        Err(error) if error.is_unknown_route() => {
-            let report = (client.invoke(PollMembers, origin, &query.known_version)).await?;
-            Ok(ClusterReport {
-                version: report.version,
-                checkpoint: None,
-                members: report.members,
-                revoked_origins: Default::default(),
-                mismatch: query.expected.check_origin(None, |_| false).err(),
-            })
-        }
-        result => result,
     }
 }
