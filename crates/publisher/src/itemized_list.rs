@@ -3,7 +3,7 @@
 //! It proves nothing by itself: an interrupted rsync makes changes that it never prints, and the next run finds
 //! nothing to do. So a list is complete only if it is one run between the marks that the manual's job writes.
 
-use std::{collections::BTreeSet, sync::LazyLock};
+use std::{collections::BTreeSet, fs::Metadata, sync::LazyLock};
 
 use anyhow::{Result, bail, ensure};
 use regex::bytes::{Captures, Regex};
@@ -12,6 +12,7 @@ use splitkey_catalog::state::{CatalogPath, Escaped};
 use super::{
     ChangeList,
     change_list::{is_comment, iter_text_lines, refuse_byte_order_mark},
+    unlisted_writes::ListCreation,
 };
 
 const BEGIN_MARK: &[u8] = b"# begin";
@@ -46,6 +47,7 @@ pub struct ItemizedList {
     pub(super) doubt: Option<String>,
     /// A job that writes them declares that the directory has every path of its archive.
     pub(super) has_marks: bool,
+    pub(super) creation: Option<ListCreation>,
 }
 
 /// Removes the ` -> TARGET` of a symlink or the ` => TARGET` of a hard link.
@@ -121,6 +123,11 @@ impl ItemizedList {
             list.add_doubt(describe_missing_marks);
         }
         Ok(list)
+    }
+
+    /// `metadata` is that of the file that the list was read from.
+    pub fn record_creation(&mut self, metadata: &Metadata) {
+        self.creation = ListCreation::from_metadata(metadata);
     }
 
     fn add_doubt(&mut self, describe_doubt: impl FnOnce() -> String) {

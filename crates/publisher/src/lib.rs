@@ -32,6 +32,7 @@ mod list_log;
 mod listed_deletions;
 mod listed_paths;
 mod local_paths;
+mod lost_withdrawals;
 mod mount_points;
 mod omitted_paths;
 mod plan;
@@ -49,6 +50,7 @@ mod takedown;
 mod tree_update;
 mod uncompared;
 mod undone_lists;
+mod unlisted_writes;
 mod upload;
 
 use std::{

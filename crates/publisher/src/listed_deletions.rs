@@ -7,6 +7,7 @@ use splitkey_catalog::state::CatalogPath;
 
 use super::{
     ChangeList, Planner, Result, list_log::ListLog, planner::PathEntry, skipped::report_paths,
+    unlisted_writes::WriteFilter,
 };
 
 pub struct ListedDeletions {
@@ -14,6 +15,8 @@ pub struct ListedDeletions {
     pub(super) log: Option<ListLog>,
     /// The source lacks a written path. Unless rsync was interrupted, it is the wrong directory.
     pub(super) lacks_written_path: bool,
+    /// If set, the comparison writes only what this job may have changed.
+    pub(super) write_filter: Option<WriteFilter>,
 }
 
 impl ListedDeletions {

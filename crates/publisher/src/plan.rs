@@ -167,6 +167,12 @@ impl Planner<'_> {
             plan.changes
                 .push(Change::Put(prefix.clone(), Content::Directory.into()));
         }
+        let unwritten = match listed_deletions.and_then(|listed| listed.write_filter.as_ref()) {
+            Some(filter) => {
+                filter.select_kept_paths(directories, &published, &scanner.get_local_paths())?
+            }
+            None => HashSet::new(),
+        };
         let mut written_files = Vec::new();
         let (mut added, mut new_directories) = (FileTotals::default(), HashSet::new());
         for (directory, _) in changed {
@@ -177,6 +183,7 @@ impl Planner<'_> {
                 );
                 match published.remove(&path) {
                     Some(old) if old == entry => continue,
+                    _ if unwritten.contains(&path) => continue,
                     Some(old)
                         if old.content == Content::Directory
                             && entry.content != Content::Directory =>

@@ -9,17 +9,17 @@ use super::{
     ChangeList, Planner, PublishError, Result, list_log::ListLog, local_paths::LocalPaths,
 };
 
-fn list_numbers(later: &LaterGenerations, kind: GenerationKind) -> BTreeSet<u64> {
+pub(super) fn list_numbers(later: &LaterGenerations, kind: GenerationKind) -> BTreeSet<u64> {
     let generations = later.generations.iter().filter(|own| own.kind == kind);
     BTreeSet::from_iter(generations.map(|own| own.number))
 }
 
-fn is_permanent(entry: &Option<Entry>) -> bool {
+pub(super) fn is_permanent(entry: &Option<Entry>) -> bool {
     entry.as_ref().is_some_and(|entry| entry.expiry.is_none())
 }
 
 /// Turns the error for a generation that has expired, up to `last_number`, into `None`.
-fn ignore_expired<T>(result: Result<T>, last_number: u64) -> Result<Option<T>> {
+pub(super) fn ignore_expired<T>(result: Result<T>, last_number: u64) -> Result<Option<T>> {
     match result {
         Err(PublishError::Rejected(Rejection::GenerationNotRetained(number)))
             if number <= last_number =>
@@ -96,6 +96,7 @@ impl Planner<'_> {
         let paths = Vec::from_iter(listings.filter_map(|(path, last)| {
             (!last.is_removal && lost_numbers.contains(&last.commit_number)).then_some(path)
         }));
+        let paths = (self.omit_withdrawn_paths(paths, lost_numbers, &list.prefix)).await?;
         let restored_number = lost_numbers.start - 1;
         let result = self
             .select_unwritten_paths(paths, restored_number, list)

@@ -87,17 +87,18 @@ def test_unmarked_list_keeps_file_published_after_rollback(deployed_cluster, tmp
     assert get_response_status(cluster, "/debian/package") == 200
 
 
-@pytest.mark.bug("W972", "--remove", xfail=True)
-@pytest.mark.bug("W972", "--takedown", xfail=True)
+@pytest.mark.bug("W972", "--remove")
+@pytest.mark.bug("W972", "--takedown")
 def test_repeated_list_keeps_lost_removal(deployed_cluster, tmp_path):
-    """A restore loses a list and the later withdrawal of its file. The next list publishes the file again.
+    """A restore loses a list and the later withdrawal of its file. The operator repeats the withdrawal, which
+    had no effect, so the next list published the file again.
 
     --control has no restore.
     """
     cluster, command = deployed_cluster, "remove" if "--remove" in ARGUMENTS else "takedown"
     publish_list(cluster, {"index": b"1"})
     run_checked(cluster, "backup", tmp_path / "backup")
-    publish_list(cluster, {"withdrawn": b"withdrawn"})
+    publish_list(cluster, {"withdrawn": b"withdrawn", "lost": b"lost"})
     run_checked(cluster, command, "/p/withdrawn")
     if not IS_CONTROL:
         restore_site(cluster, tmp_path / "backup")
@@ -105,7 +106,9 @@ def test_repeated_list_keeps_lost_removal(deployed_cluster, tmp_path):
         log_line(cluster.run_command(command, "/p/withdrawn").output)
     publish_list(cluster, {"index": b"22"})
     fetch_when_available(cluster, "/p/index")
-    assert get_response_status(cluster, "/p/withdrawn") == 404
+    assert [get_response_status(cluster, path) for path in ("/p/withdrawn", "/p/lost")] == [404, 200]
+    publish_list(cluster, {"withdrawn": b"corrected"})
+    assert get_response_status(cluster, "/p/withdrawn") == 200
 
 
 @pytest.mark.bug("W973")

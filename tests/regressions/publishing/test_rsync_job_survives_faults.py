@@ -9,6 +9,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import stat
 import time
@@ -93,6 +94,9 @@ class Scenario:
             run_checked(cluster, "hold", "--release", "/debian")
         elif fault == "remove":
             cluster.run_command("remove", "/debian/random")
+            if "--unmarked" in ARGUMENTS and (self.job.source / "random").exists():
+                # That job undoes no `remove` (W905), so the operator has rsync copy the directory again.
+                shutil.rmtree(self.job.source / "random")
         elif fault == "restore":
             restore_site(cluster, cluster.directory / "backup")
             self.generations = [get_generation(cluster)]

@@ -6,6 +6,8 @@ Expected: they stay, as in release 0.5.0. Got: exit code 0, and 404 after the `-
 --control runs the job of release 0.5.0 with its own binary.
 """
 
+import subprocess
+
 import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line, require_condition
@@ -82,9 +84,9 @@ def test_unlisted_paths_remain_for_the_deletion_guard(deployed_cluster, tmp_path
     assert [get_response_status(cluster, f"/debian/{path}") for path in ("local/0", "old-1")] == [200, 404]
 
 
-@pytest.mark.bug("W905", xfail=True)
+@pytest.mark.bug("W905")
 def test_unmarked_list_writes_unlisted_paths(deployed_cluster, tmp_path):
-    """The job publishes a file that rsync excludes, and undoes a `remove` and another directory's file."""
+    """The job published a file that rsync excludes, and undid a `remove` and another directory's file."""
     cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
     write_files(tmp_path, dict.fromkeys(["index", "README", "removed"], b"upstream"))
     cluster.program = get_release_binary("SPLITKEY_0_5")
@@ -97,6 +99,62 @@ def test_unmarked_list_writes_unlisted_paths(deployed_cluster, tmp_path):
     run_job(job, "--exclude=/notes")
     statuses = [get_response_status(cluster, f"/debian/{name}") for name in ("notes", "removed")]
     assert (statuses, fetch_when_available(cluster, "/debian/README")[2]) == ([404, 404], b"local")
+
+
+@pytest.mark.bug("W905", "--rollback")
+@pytest.mark.bug("W905", "--restore")
+def test_unmarked_list_repeats_only_its_own_writes(deployed_cluster, tmp_path):
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, dict.fromkeys(["index", "README", "removed/old", "patched"], b"upstream"))
+    run_job(job)
+    write_files(job.source, {"local/notes": b"local"})
+    cluster.publish_files({"README": b"local"}, "--prefix=/debian")
+    run_checked(cluster, "remove", "/debian/removed")
+    generation = get_generation(cluster)
+    run_checked(cluster, "backup", cluster.directory / "backup")
+    write_files(tmp_path, {"removed/new": b"new", "patched": b"new"})
+    run_job(job, "--exclude=/local")
+    if "--restore" in ARGUMENTS:
+        restore_site(cluster, cluster.directory / "backup")
+    else:
+        run_checked(cluster, "rollback", generation, "--prefix=/debian")
+    assert fetch_when_available(cluster, "/debian/removed/new")[0] == 404
+    cluster.publish_files({"patched": b"local"}, "--prefix=/debian")
+    assert "/debian/local is in no list" in run_job(job, "--exclude=/local")
+    paths = ["removed/new", "removed/old", "local/notes", "local/"]
+    assert [get_response_status(cluster, f"/debian/{path}") for path in paths] == [200, 404, 404, 404]
+    assert [fetch_when_available(cluster, f"/debian/{path}")[2] for path in ("README", "patched")] == [b"local"] * 2
+
+
+@pytest.mark.bug("W905", "--interrupted")
+def test_unmarked_list_writes_what_rsync_has_not_printed(deployed_cluster, tmp_path):
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, dict.fromkeys(["index", "embargoed/package"], b"1"))
+    (tmp_path / "embargoed").chmod(0o750)
+    run_job(job)
+    (tmp_path / "embargoed").chmod(0o755)
+    write_files(tmp_path, {"index": b"22", "pool/new": b"new"})
+    job.list_path.touch()
+    subprocess.run(["rsync", "-a", f"{tmp_path}/", job.source], check=True)
+    run_job(job)
+    bodies = [
+        fetch_when_available(cluster, f"/debian/{path}")[2] for path in ("index", "pool/new", "embargoed/package")
+    ]
+    assert bodies == [b"22", b"new", b"1"]
+
+
+@pytest.mark.bug("W1070", xfail=True)
+def test_unmarked_list_writes_local_file_after_interruption(deployed_cluster, tmp_path):
+    """A local file appears while the list of a failed run exists. --control has no such list."""
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, {"index": b"1"})
+    run_job(job)
+    if not IS_CONTROL:
+        job.list_path.touch()
+    write_files(job.source, {"notes": b"local"})
+    require_condition(get_response_status(cluster, "/debian/notes") == 404, "the file is public before the run")
+    run_job(job, "--exclude=/notes")
+    assert get_response_status(cluster, "/debian/notes") == 404
 
 
 @pytest.mark.bug("W906", xfail=True)

@@ -1,7 +1,10 @@
 //! `splitkey remove`
 
 use splitkey_catalog::state::CatalogPath;
-use splitkey_publisher::{CommitOptions, PublishRequest, build_path_parser, publish_plan};
+use splitkey_publisher::{
+    CommitOptions, PublishError, PublishRequest, Session, build_path_parser, print_diagnostic,
+    publish_plan,
+};
 
 use crate::admin::ConnectionOptions;
 
@@ -29,10 +32,27 @@ pub async fn run(
         ..PublishRequest::default()
     };
     let session = connection.connect().await?;
-    Ok(publish_plan(&session, &commit, request, async |planner| {
+    let result = publish_plan(&session, &commit, request, async |planner| {
         planner.plan_removal(&paths).await
-    })
-    .await?)
+    });
+    finish_withdrawal(&session, &commit, &paths, result.await).await
+}
+
+/// Returns `result`, that of a withdrawal of `paths`. A restore may have lost the absent ones, which must then stay absent.
+pub(super) async fn finish_withdrawal(
+    session: &Session,
+    commit: &CommitOptions,
+    paths: &[CatalogPath],
+    result: Result<(), PublishError>,
+) -> anyhow::Result<()> {
+    if matches!(result, Err(PublishError::InvalidRequest(_)))
+        && !commit.dry_run
+        && !paths.is_empty()
+        && let Err(error) = session.record_lost_withdrawals(paths).await
+    {
+        print_diagnostic!("warning: cannot record the absent paths for later lists: {error:#}");
+    }
+    Ok(result?)
 }
 
 /// `paths` must not be empty.

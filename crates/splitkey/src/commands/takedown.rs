@@ -58,17 +58,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         confirmed_paths: arguments.paths.iter().cloned().collect(),
         confirms_all: arguments.yes || arguments.commit.dry_run,
     };
-    Ok(
-        publish_plan(&session, &arguments.commit, request, async |planner| {
-            planner
-                .plan_takedowns(
-                    &arguments.paths,
-                    arguments.generation,
-                    &arguments.lift,
-                    &mut confirmation,
-                )
-                .await
-        })
-        .await?,
-    )
+    let (commit, paths) = (&arguments.commit, &arguments.paths);
+    let result = publish_plan(&session, commit, request, async |planner| {
+        let (generation, lifted_hashes) = (arguments.generation, &arguments.lift);
+        (planner.plan_takedowns(paths, generation, lifted_hashes, &mut confirmation)).await
+    });
+    super::remove::finish_withdrawal(&session, commit, paths, result.await).await
 }
