@@ -15,6 +15,7 @@ use crate::{
     ClientStream, MessageCipher, ServerStream, Side,
     frame::{EdgeFrame, LINK_ID, LINK_OUTAGE_TIMEOUT, RELEASE_PING_FLAGS},
     outgoing::TrustSignal,
+    retransmission::BackoffLimiter,
     sealed_records::{MARKER, MarkerSearch, RecordReader, seal_records},
 };
 
@@ -26,8 +27,9 @@ const MAX_IDLE_CAPACITY: usize = 4096;
 
 /// A non-blocking socket and its established TLS session. Any error ends the link.
 pub struct RelayStream {
-    /// The task that limits its backoff has a weak reference.
+    /// `backoff_limiter` has a weak reference.
     socket: Arc<TcpStream>,
+    backoff_limiter: Option<Arc<BackoffLimiter>>,
     session: rustls::Connection,
     /// The plaintext that the session has received and sent. Each direction's later key depends on it,
     /// so that TLS records before the marker cannot be dropped unnoticed.
@@ -64,6 +66,7 @@ impl RelayStream {
         session.set_buffer_limit(None);
         Ok(Self {
             socket: Arc::new(socket),
+            backoff_limiter: None,
             session,
             tls_input_length: 0,
             tls_output_length: 0,
@@ -96,10 +99,8 @@ impl RelayStream {
     }
 
     /// Makes the link resume within seconds of an outage's end, if its peer does the same.
-    pub fn spawn_backoff_limiter(&self, runtime: &Handle) {
-        runtime.spawn(crate::retransmission::limit_backoff(Arc::downgrade(
-            &self.socket,
-        )));
+    pub fn limit_backoff(&mut self, runtime: &Handle) {
+        self.backoff_limiter = Some(BackoffLimiter::new(Arc::downgrade(&self.socket), runtime));
     }
 
     /// Returns the socket for the messages of [`Self::export_cipher`], while the peer is trusted.
@@ -213,6 +214,9 @@ impl RelayStream {
                     return Ok(false);
                 }
                 result => self.sent_length += result?,
+            }
+            if let Some(limiter) = &self.backoff_limiter {
+                limiter.schedule_check();
             }
         }
         if self.output.capacity() > MAX_IDLE_CAPACITY {

@@ -286,7 +286,7 @@ async fn connect(
         .connect(origin, Role::Origin, Protocol::Relay)
         .await?;
     let mut stream = RelayStream::from_client(stream)?;
-    stream.spawn_backoff_limiter(&tokio::runtime::Handle::current());
+    stream.limit_backoff(&tokio::runtime::Handle::current());
     stream.request_sealed_records()?;
     Ok((stream, public_key))
 }

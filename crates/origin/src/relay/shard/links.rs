@@ -104,11 +104,11 @@ impl Shard {
         &mut self,
         registry: &Registry,
         identity: PeerIdentity,
-        stream: RelayStream,
+        mut stream: RelayStream,
         permit: OwnedSemaphorePermit,
         now: Instant,
     ) {
-        stream.spawn_backoff_limiter(&self.runtime);
+        stream.limit_backoff(&self.runtime);
         let index = self.engine.add_link(identity, now);
         let socket = Socket {
             stream,
