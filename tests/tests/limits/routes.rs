@@ -17,7 +17,7 @@ use splitkey_link::{
     digest::RenewLeases,
     fill::{
         SEGMENT_ROUTE,
-        distance::{MeasureDistance, PADDING_ROUTE},
+        distance::{MeasureDistance, MeasureDistanceWithInterval, PADDING_ROUTE},
         takedown::{PollTakedownChanges, PollTakedowns},
     },
     fleet::{AnnounceVersion, SendHeartbeat},
@@ -93,6 +93,7 @@ fn every_route_that_an_edge_can_reach_has_size_time_and_rate_limits() -> Result<
         splitkey_link::disk_space::AnnounceDiskFaults::ROUTE,
         splitkey_link::slow_origins::ReportSlowOrigins::ROUTE,
         MeasureDistance::ROUTE,
+        MeasureDistanceWithInterval::ROUTE,
         SEGMENT_ROUTE,
     ];
     let (runtime, client) = (

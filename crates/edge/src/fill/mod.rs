@@ -181,6 +181,7 @@ impl Upstream {
         spawn_supervised(locality::measure_origins(
             rpc::Client::new(credentials.clone()),
             origins.clone(),
+            members.clone(),
             distances.clone(),
             locality_sender,
         ));

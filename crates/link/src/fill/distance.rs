@@ -40,6 +40,22 @@ impl Rpc for MeasureDistance {
     type Reply = DistanceReply;
 }
 
+/// Like [`MeasureDistance`], but the origin also returns the longest time until the next pair of calls.
+/// Release 0.5.0 lacks it.
+pub struct MeasureDistanceWithInterval;
+
+impl Rpc for MeasureDistanceWithInterval {
+    const ROUTE: Route = Route {
+        path: "/edge/distance-with-interval",
+        ..MeasureDistance::ROUTE
+    };
+    type Request = DistanceProbe;
+    type Reply = (DistanceReply, Duration);
+}
+
+/// Between two probes of a settled fleet, if it is small or its origin names no interval.
+pub const BASE_PROBE_INTERVAL: Duration = Duration::from_secs(15);
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct DistanceProbe {
     /// The `nonce` of the reply that has just arrived.

@@ -10,7 +10,10 @@ use std::{
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use splitkey_link::{
-    fill::distance::{DISTANCE_MARGIN, DistanceProbe, DistanceReply, Gateways, MeasureDistance},
+    fill::distance::{
+        BASE_PROBE_INTERVAL, DISTANCE_MARGIN, DistanceProbe, DistanceReply, Gateways,
+        MeasureDistance, MeasureDistanceWithInterval,
+    },
     rpc::{self, Routes},
 };
 
@@ -23,11 +26,16 @@ const MIN_DISTANT_SAMPLE_COUNT: usize = 5;
 const HYSTERESIS: Duration = Duration::from_millis(5);
 /// At least one in this many edges is a gateway, because gateways send each region's copy.
 const MAX_EDGES_PER_GATEWAY: usize = 32;
-/// Edges probe at least three times in this period.
-const EXPIRY_TIME: Duration = Duration::from_secs(60);
+/// Every edge probes a new origin process within this time.
+const SETTLING_TIME: Duration = Duration::from_secs(60);
+/// An edge is forgotten when its probe is overdue by this much.
+const EXPIRY_DELAY: Duration = Duration::from_secs(45);
+/// The interval grows with the fleet, so that the probes' cost does not (journal/idle-links.md).
+const PROBE_INTERVAL_PER_EDGE: Duration = Duration::from_secs(3);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_mins(10);
 /// A selection reads every edge's samples, so its rate must fall as the fleet grows.
 const SELECTION_INTERVAL_PER_EDGE: Duration = Duration::from_millis(1);
-/// A trace uses fewer samples, so that it shows a change of the route within a minute.
+/// A trace uses fewer samples, so that it shows a change of the route sooner.
 const RECENT_SAMPLE_COUNT: usize = 3;
 
 #[derive(Clone)]
@@ -48,19 +56,30 @@ impl EdgeDistances {
 }
 
 pub fn create_routes(admission: Admission, EdgeDistances(distances): EdgeDistances) -> Routes {
-    Routes::default().add_rpc(MeasureDistance, async move |edge, probe| {
-        let reply =
-            (distances.lock()).handle_probe(&edge.name, probe, rand::random(), Instant::now());
-        let length = rpc::estimate_wire_length(&reply);
-        let is_charged = reply.gateways.is_some();
-        admission.admit_reply(&edge.name, length, is_charged).await;
-        Ok(reply)
-    })
+    let answer_probe = move |name: Arc<str>, probe| {
+        let answer = (distances.lock()).handle_probe(&name, probe, rand::random(), Instant::now());
+        let admission = admission.clone();
+        async move {
+            let length = rpc::estimate_wire_length(&answer);
+            (admission.admit_reply(&name, length, answer.0.gateways.is_some())).await;
+            answer
+        }
+    };
+    let answer_with_interval = answer_probe.clone();
+    Routes::default()
+        .add_rpc(MeasureDistance, async move |edge, probe| {
+            Ok(answer_probe(edge.name, probe).await.0)
+        })
+        .add_rpc(MeasureDistanceWithInterval, async move |edge, probe| {
+            Ok(answer_with_interval(edge.name, probe).await)
+        })
 }
 
 struct Edge {
     nonce: u64,
     replied_at: Instant,
+    /// The longest time until its next probe.
+    probe_interval: Duration,
     samples: VecDeque<Duration>,
     is_gateway: bool,
 }
@@ -68,6 +87,12 @@ struct Edge {
 impl Edge {
     fn get_round_trip(&self) -> Option<Duration> {
         self.samples.iter().min().copied()
+    }
+
+    /// Whether the latest sample is no sign of a longer route.
+    fn is_round_trip_confirmed(&self) -> bool {
+        (self.samples.front().zip(self.get_round_trip()))
+            .is_some_and(|(latest, least)| *latest <= least + HYSTERESIS)
     }
 }
 
@@ -90,16 +115,21 @@ impl Distances {
         }
     }
 
+    /// Also returns the longest time until the edge's next probe.
     fn handle_probe(
         &mut self,
         name: &Arc<str>,
         probe: DistanceProbe,
         nonce: u64,
         now: Instant,
-    ) -> DistanceReply {
+    ) -> (DistanceReply, Duration) {
+        let settled_interval = (PROBE_INTERVAL_PER_EDGE * self.edges.len() as u32)
+            .clamp(BASE_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        let is_settled = now - self.started_at >= SETTLING_TIME;
         let edge = self.edges.entry(name.clone()).or_insert_with(|| Edge {
             nonce,
             replied_at: now,
+            probe_interval: BASE_PROBE_INTERVAL,
             samples: VecDeque::new(),
             is_gateway: false,
         });
@@ -110,23 +140,29 @@ impl Distances {
         }
         (edge.nonce, edge.replied_at) = (nonce, now);
         let needs_samples = edge.samples.len() < MIN_DISTANT_SAMPLE_COUNT;
+        let interval = match is_settled && edge.is_round_trip_confirmed() {
+            true => settled_interval,
+            false => BASE_PROBE_INTERVAL,
+        };
+        edge.probe_interval = interval;
         if probe.nonce.is_some() && now >= self.selection_time {
             self.gateways = self.select_gateways(now);
             self.selection_time = now + SELECTION_INTERVAL_PER_EDGE * self.edges.len() as u32;
         }
         let has_news = probe.nonce.is_some() && self.gateways.version != probe.known_version;
-        DistanceReply {
+        let reply = DistanceReply {
             nonce,
             needs_samples,
-            is_settled: now - self.started_at >= EXPIRY_TIME,
+            is_settled,
             gateways: has_news.then(|| self.gateways.clone()),
-        }
+        };
+        (reply, interval)
     }
 
     /// One short sample proves that an edge is near. Only several long ones show that it is distant.
     fn select_gateways(&mut self, now: Instant) -> Gateways {
         self.edges
-            .retain(|_, edge| now - edge.replied_at < EXPIRY_TIME);
+            .retain(|_, edge| now < edge.replied_at + edge.probe_interval + EXPIRY_DELAY);
         let mut round_trips: Vec<_> = self
             .edges
             .values()
@@ -179,17 +215,20 @@ mod tests {
             }
         }
 
+        /// Returns the seconds until the next probe.
+        fn record_sample(&mut self, name: &str, milliseconds: u64) -> u64 {
+            let mut probe = DistanceProbe::default();
+            let (reply, _) = (self.distances).handle_probe(&name.into(), probe, 1, self.now);
+            probe.nonce = Some(reply.nonce);
+            let now = self.now + Duration::from_millis(milliseconds);
+            let (_, interval) = self.distances.handle_probe(&name.into(), probe, 2, now);
+            interval.as_secs()
+        }
+
         /// Returns the gateways' names after `count` samples of `milliseconds`.
         fn measure_edge(&mut self, name: &str, milliseconds: u64, count: usize) -> Vec<String> {
             for _ in 0..count {
-                let mut probe = DistanceProbe::default();
-                probe.nonce = Some(
-                    self.distances
-                        .handle_probe(&name.into(), probe, 1, self.now)
-                        .nonce,
-                );
-                let now = self.now + Duration::from_millis(milliseconds);
-                self.distances.handle_probe(&name.into(), probe, 2, now);
+                self.record_sample(name, milliseconds);
             }
             self.distances.select_gateways(self.now).names
         }
@@ -205,7 +244,7 @@ mod tests {
         assert_eq!(fixture.measure_edge("a", 500, SAMPLE_COUNT - 1), ["a", "b"]);
         assert_eq!(fixture.measure_edge("b", 15, SAMPLE_COUNT), ["a", "b"]);
         assert_eq!(fixture.measure_edge("b", 17, SAMPLE_COUNT), ["a"]);
-        fixture.now += 2 * EXPIRY_TIME;
+        fixture.now += 2 * (BASE_PROBE_INTERVAL + EXPIRY_DELAY);
         assert!(fixture.measure_edge("b", 17, 1).is_empty());
     }
 
@@ -219,6 +258,24 @@ mod tests {
     }
 
     #[test]
+    fn large_settled_fleet_probes_seldom_unless_a_route_seems_longer() {
+        let mut fixture = Fixture::new();
+        fixture.now += SETTLING_TIME / 2;
+        for index in 0..99 {
+            fixture.measure_edge(&format!("edge-{index}"), 100, 5);
+        }
+        assert_eq!(fixture.record_sample("near", 1), 15);
+        fixture.now += SETTLING_TIME / 2;
+        for index in 0..99 {
+            assert_eq!(fixture.record_sample(&format!("edge-{index}"), 100), 300);
+        }
+        assert_eq!(fixture.record_sample("near", 1), 300);
+        fixture.now += Duration::from_secs(300);
+        let intervals = [7, 7, 5].map(|sample| fixture.record_sample("near", sample));
+        assert_eq!(intervals, [15, 15, 300]);
+    }
+
+    #[test]
     fn guessed_nonce_gives_no_sample() {
         let mut fixture = Fixture::new();
         fixture.measure_edge("near", 1, 5);
@@ -228,7 +285,7 @@ mod tests {
             nonce: Some(7),
             ..Default::default()
         };
-        let reply = (fixture.distances).handle_probe(&"distant".into(), probe, 3, fixture.now);
+        let (reply, _) = (fixture.distances).handle_probe(&"distant".into(), probe, 3, fixture.now);
         assert_eq!(reply.gateways.unwrap().names, ["near"]);
     }
 }
