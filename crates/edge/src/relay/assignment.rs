@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use splitkey_link::frame::HostExpiry;
 
 use super::{
+    outliers::compute_median,
     selection::{Candidate, rank_origins},
     window::TARGET_UTILIZATION,
 };
@@ -90,8 +91,16 @@ fn select_workers(client_counts: &[usize]) -> impl Iterator<Item = bool> {
 /// Returns indexes of `origins` in rank order. An origin with a defect keeps its links, which show
 /// when that ends, but does not count.
 fn select_origins(origins: &[OriginState], client_count: usize) -> Vec<usize> {
+    let usable_origins =
+        (origins.iter()).filter(|origin| origin.availability == Availability::Usable);
+    let typical_latency =
+        compute_median(usable_origins.map(|origin| origin.report.candidate.load.barrier_latency));
     let candidates = Vec::from_iter(origins.iter().map(|origin| {
         let mut candidate = origin.report.candidate.clone();
+        // An origin that has never reported would otherwise seem nearer than all that have.
+        if candidate.demand.is_none() {
+            candidate.load.barrier_latency = typical_latency.unwrap_or_default();
+        }
         (candidate.evidence.verdict, candidate.demand) = (None, None);
         candidate.is_at_connection_limit = false;
         candidate
@@ -141,7 +150,7 @@ fn select_origins(origins: &[OriginState], client_count: usize) -> Vec<usize> {
 mod tests {
     use std::time::{Duration, Instant};
 
-    use splitkey_link::frame::OriginLoad;
+    use splitkey_link::frame::{OriginDemand, OriginLoad};
 
     use super::*;
 
@@ -176,6 +185,31 @@ mod tests {
         let origins = create_origins(0.3);
         let count_origins = |client_count| assign_links(&[client_count, 0], &origins, 0)[1].len();
         assert_eq!([0, 2, 100].map(count_origins), [5, 7, 32]);
+    }
+
+    #[test]
+    fn slow_barriers_do_not_make_an_edge_try_every_origin() {
+        for latencies in [[40; 4], [3, 91, 25, 60], [91, 60, 25, 3]] {
+            let mut origins = create_origins(0.0);
+            for origin in &mut origins {
+                (origin.report.candidate).record_round_trip(Duration::ZERO, Instant::now());
+                origin.availability = Availability::Unknown;
+            }
+            for _ in 0..32 {
+                for index in assign_links(&[0], &origins, 0).swap_remove(0) {
+                    let candidate = &mut origins[index].report.candidate;
+                    candidate.load.barrier_latency = Duration::from_millis(latencies[index % 4]);
+                    candidate.demand = Some(OriginDemand {
+                        committed: 0,
+                        capacity: 1000,
+                        is_catching_up: false,
+                    });
+                    origins[index].availability = Availability::Usable;
+                }
+            }
+            origins.retain(|origin| origin.availability == Availability::Usable);
+            assert!(origins.len() <= 10, "{} with {latencies:?}", origins.len());
+        }
     }
 
     #[test]

@@ -116,7 +116,7 @@ impl LinkEvidence {
 }
 
 /// Returns the lower of two middle values, so that the best link is never an outlier.
-fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+pub(super) fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     values.sort();
     Some(values[values.len().checked_sub(1)? / 2])
