@@ -40,6 +40,10 @@ pub const SUCCESSOR_PONG: u64 = u64::MAX;
 pub const FULL_PONG: u64 = u64::MAX - 1;
 /// Undoes [`FULL_PONG`].
 pub const NOT_FULL_PONG: u64 = u64::MAX - 2;
+/// Sent in the same way by an origin with many links. The edge may then leave the link silent for
+/// [`LONG_IDLE_PING_DELAY`].
+pub const LONG_IDLE_PONG: u64 = u64::MAX - 3;
+pub const LONG_IDLE_PING_DELAY: Duration = Duration::from_mins(5);
 /// The longest outage for which both sides keep a link that has connections.
 pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
 /// TCP's longest backoff, for which a link can stay silent after an outage.

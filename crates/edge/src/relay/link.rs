@@ -1,7 +1,7 @@
 //! Sans-I/O state of one link to an origin: pending frames and liveness.
 //!
 //! Liveness is probed on demand, so that an idle fleet costs the origins one ping per link every
-//! [`IDLE_PING_DELAY`].
+//! [`IDLE_PING_DELAY`]. In a large fleet, a spare link needs one only every [`LONG_IDLE_PING_DELAY`].
 
 use std::{
     ops::Range,
@@ -9,9 +9,9 @@ use std::{
 };
 
 use splitkey_link::frame::{
-    ConnectionId, EdgeFrame, FULL_PONG, HostExpiry, LINK_ID, LiteralDecoder,
-    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OPEN_DESCRIPTOR_PING_FLAG, PACKING_PING_FLAG,
-    PADDING_PING_FLAG, RELEASE_PING_FLAGS, SUCCESSOR_PONG,
+    ConnectionId, EdgeFrame, FULL_PONG, HostExpiry, LINK_ID, LONG_IDLE_PING_DELAY, LONG_IDLE_PONG,
+    LiteralDecoder, MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OPEN_DESCRIPTOR_PING_FLAG, OriginLoad,
+    PACKING_PING_FLAG, PADDING_PING_FLAG, RELEASE_PING_FLAGS, SUCCESSOR_PONG,
 };
 
 use super::{
@@ -32,8 +32,8 @@ const UNANSWERED_PING_DELAY: Duration = Duration::from_millis(40);
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(137);
 /// An origin closes an unused link after 30 s of silence.
 const IDLE_PING_DELAY: Duration = Duration::from_secs(20);
-/// Replaces [`IDLE_PING_DELAY`] for an origin of release 0.4.0, which reports changes only in answers.
-const POLLING_PING_DELAY: Duration = Duration::from_secs(5);
+/// An origin does not announce a fall of its utilization, so a link that shows more keeps its pings.
+const MAX_IDLE_UTILIZATION: f64 = 0.1;
 /// Replaces [`IDLE_PING_DELAY`] while the link has connections that clients may reuse.
 const USED_PING_DELAY: Duration = Duration::from_secs(2);
 /// After this long without an answer, clients no longer wait for the link even if there is no other.
@@ -101,6 +101,8 @@ pub(super) struct Link {
     is_retired: bool,
     /// A new link would reach another process of the origin.
     pub has_successor: bool,
+    /// The origin has sent [`LONG_IDLE_PONG`].
+    allows_long_idle: bool,
     /// Whether a request was sent after the latest ping.
     has_unconfirmed_data: bool,
     /// The connection of all those requests, if they have only one.
@@ -137,6 +139,7 @@ impl Link {
             has_connections: false,
             is_retired: false,
             has_successor: false,
+            allows_long_idle: false,
             has_unconfirmed_data: false,
             sole_unconfirmed_id: None,
             probe: Probe::ScheduledAt(now),
@@ -313,11 +316,27 @@ impl Link {
             now + ACTIVE_PING_DELAY
         } else if self.has_connections {
             self.last_ping.1 + USED_PING_DELAY
-        } else if self.candidate.load.is_extended {
-            self.last_ping.1 + IDLE_PING_DELAY
         } else {
-            self.last_ping.1 + POLLING_PING_DELAY
+            self.last_ping.1 + IDLE_PING_DELAY
         });
+    }
+
+    /// Whether the scheduled ping would only show that an idle origin is still there, and may wait.
+    pub fn is_ping_optional(&self, now: Instant) -> bool {
+        let Candidate { load, evidence, .. } = &self.candidate;
+        self.allows_long_idle
+            && matches!(self.probe, Probe::ScheduledAt(_))
+            && !(self.has_connections || self.has_unconfirmed_data)
+            && now + IDLE_PING_DELAY <= self.last_ping.1 + LONG_IDLE_PING_DELAY
+            && self.get_usable_latency().is_some()
+            && evidence.verdict.is_none()
+            && (load.share, load.disk_delay) == (OriginLoad::FULL_SHARE, Duration::ZERO)
+            && (self.candidate.get_utilization()).is_some_and(|value| value < MAX_IDLE_UTILIZATION)
+    }
+
+    /// Replaces [`Self::handle_timeout`] if [`Self::is_ping_optional`].
+    pub fn postpone_ping(&mut self, now: Instant) {
+        self.probe = Probe::ScheduledAt(now + IDLE_PING_DELAY);
     }
 
     pub fn handle_status(&mut self, is_accepting: bool) {
@@ -327,6 +346,7 @@ impl Link {
     /// `least_latency` is that of the worker's nearest origin.
     pub fn handle_pong(&mut self, value: u64, least_latency: Option<Duration>, now: Instant) {
         self.has_successor |= value == SUCCESSOR_PONG;
+        self.allows_long_idle |= value == LONG_IDLE_PONG;
         if matches!(value, FULL_PONG | NOT_FULL_PONG) {
             self.candidate.is_at_connection_limit = value == FULL_PONG;
         }

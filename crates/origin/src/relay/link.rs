@@ -10,7 +10,8 @@ use std::{
 use parking_lot::Mutex;
 use splitkey_link::frame::{
     ConnectionId, FULL_PONG, FrameError, HostExpiry, LINK_ID, LINK_OUTAGE_TIMEOUT,
-    MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OriginDemand, OriginFrame, OriginLoad,
+    LONG_IDLE_PING_DELAY, LONG_IDLE_PONG, MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OriginDemand,
+    OriginFrame, OriginLoad,
 };
 use splitkey_link::{Rate, RateLimiter};
 use splitkey_tagging::TagHandle;
@@ -20,7 +21,7 @@ use super::engine::ConnectionKey;
 use crate::{
     admission::{EdgeIndex, Queue, Stage},
     connection::{Environment, Peer},
-    metrics::SentKind,
+    metrics::{METRICS, SentKind},
 };
 
 /// With more unsent bytes than this, a link gets no more bulk tags or body slices, so that small
@@ -33,6 +34,9 @@ const READ_BACKLOG: usize = 4 << 20;
 /// A link without connections is closed when it has been silent, or has accepted none of its
 /// backlog, for this long. One with connections outlasts [`LINK_OUTAGE_TIMEOUT`] by TCP's backoff.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// With more links than this, an origin sends [`LONG_IDLE_PONG`] (journal/idle-links.md).
+const MAX_FREQUENTLY_PINGED_LINK_COUNT: i64 = 64;
 
 /// An edge pings a link with connections every 2 s, so this much silence is an outage.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
@@ -90,6 +94,8 @@ pub(super) struct Link {
     announced_host_expiry: HostExpiry,
     announced_demand: Option<OriginDemand>,
     is_announced_full: bool,
+    /// What [`LONG_IDLE_PONG`] has added to the timeout for input.
+    idle_allowance: Duration,
     pub received_at: Instant,
     /// When the backlog last was empty or shrank.
     sent_at: Instant,
@@ -117,6 +123,7 @@ impl Link {
             announced_host_expiry: HostExpiry::default(),
             announced_demand: None,
             is_announced_full: false,
+            idle_allowance: Duration::ZERO,
             received_at: now,
             sent_at: now,
             used_at: now,
@@ -190,6 +197,17 @@ impl Link {
             self.peer.output.push(SentKind::Control, LINK_ID, frame);
         }
         self.peer.output.get_unsent().len() > backlog_length
+    }
+
+    /// Lets the edge ping seldom if this origin has many links. Call it when the edge gets an answer anyway.
+    pub fn announce_idle_allowance(&mut self) {
+        if self.idle_allowance.is_zero()
+            && METRICS.open_links.get() > MAX_FREQUENTLY_PINGED_LINK_COUNT
+        {
+            self.idle_allowance = LONG_IDLE_PING_DELAY;
+            let frame = OriginFrame::Pong(LONG_IDLE_PONG);
+            self.peer.output.push(SentKind::Control, LINK_ID, frame);
+        }
     }
 
     /// Checks the ID of a new connection.
@@ -270,6 +288,8 @@ impl Link {
         // Connections that ended during the silence may have output that has not arrived.
         let timeout = if self.used_at > self.received_at.min(self.sent_at) {
             LINK_OUTAGE_TIMEOUT + MAX_RETRANSMISSION_DELAY
+        } else if now < self.sent_at + UNUSED_LINK_TIMEOUT {
+            UNUSED_LINK_TIMEOUT + self.idle_allowance
         } else {
             UNUSED_LINK_TIMEOUT
         };

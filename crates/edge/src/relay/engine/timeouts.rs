@@ -13,7 +13,8 @@ use crate::{
     relay::{
         ClientSocket, ContentSource,
         connection::Phase,
-        link::{LinkHealth, Liveness},
+        link::{Link, LinkHealth, Liveness},
+        selection::rank_origins,
     },
 };
 
@@ -60,6 +61,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.sweep_time = now + SWEEP_INTERVAL;
         }
         self.send_timestamps(now);
+        self.postpone_spare_pings(now);
         let mut has_new_suspect = false;
         for (_, link) in &mut self.links {
             link.update_deferred_output(now);
@@ -95,6 +97,26 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                     || self.links.iter().all(|(_, other)| other.has_status()));
             (is_unused || link.liveness == Liveness::Expired).then_some(link_index)
         })
+    }
+
+    /// The link that would take the next client keeps its pings, so that it has failed over by then.
+    fn postpone_spare_pings(&mut self, now: Instant) {
+        let is_due =
+            |link: &Link| link.is_ping_optional(now) && link.get_deadline(&self.config) <= now;
+        if !self.links.iter().any(|(_, link)| is_due(link)) {
+            return;
+        }
+        let links = self.links.iter();
+        let usable_links = links.filter(|(_, link)| link.get_usable_latency().is_some());
+        let mut ranking =
+            Vec::from_iter(usable_links.map(|(index, link)| (index, &link.candidate)));
+        rank_origins(&mut ranking);
+        let first_index = ranking.first().map(|(index, _)| *index);
+        for (index, link) in &mut self.links {
+            if Some(index) != first_index && is_due(link) {
+                link.postpone_ping(now);
+            }
+        }
     }
 
     /// Applies timeouts, reports remaining credit and takes connections off unresponsive links.

@@ -55,6 +55,9 @@ impl Engine {
                     link.peer
                         .output
                         .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value));
+                    if value & OPEN_DESCRIPTOR_PING_FLAG != 0 {
+                        link.announce_idle_allowance();
+                    }
                     if value & PADDING_PING_FLAG != 0 {
                         link.send_padding(now);
                     }
