@@ -43,7 +43,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         let needs_pings = self.outlier_detector.advance_trial(&mut evidence, now);
         let mut has_new_outlier = false;
         for (index, link) in &mut self.links {
-            if needs_pings {
+            if needs_pings && link.candidate.evidence.is_probed {
                 link.sample_delay(now);
             }
             let origin = &link.candidate;

@@ -4,7 +4,8 @@
 //! silences while a ping is unanswered. An origin announces the delay of its disk.
 //!
 //! A sign of either starts a *trial*, in which the worker pings all of its links alike, so that its own
-//! pauses and its own packet loss cancel out. The verdict is a penalty on the origin's latency, and so
+//! pauses and its own packet loss cancel out. Most stalls are single, so the trial of a stall pings only
+//! that link until another follows (journal/idle-links.md). The verdict is a penalty on the origin's latency, and so
 //! a slow origin is still preferred to a much further one (journal/origin-outliers.md).
 
 #[cfg(test)]
@@ -19,7 +20,7 @@ use splitkey_link::slow_origins::{DISK_DELAY_MARGIN, SlowCause, Slowness, is_slo
 const MIN_STALL_DURATION: Duration = Duration::from_millis(30);
 /// A stall of this length counts twice. None counts more, since one pause says nothing about the next.
 const LONG_STALL_DURATION: Duration = Duration::from_millis(500);
-/// With this many stalls in a trial, an origin gets no new connections.
+/// With this many stalls in a trial, or one more if they are sparse, an origin gets no new connections.
 const SUSPECT_STALL_COUNT: u32 = 3;
 /// With this many, plus [`BACKGROUND_STALL_FACTOR`] times the others' mean, it loses its open ones too.
 const CONFIRMED_STALL_COUNT: u32 = 6;
@@ -28,7 +29,7 @@ const BACKGROUND_STALL_FACTOR: u32 = 3;
 /// In that mean, a link counts with at most this many stalls above the median, so that one outlier does
 /// not hide another.
 const MAX_BACKGROUND_EXCESS: u32 = 2;
-/// The stalls of a confirmed outlier take at least this part of the trial.
+/// The stalls of a confirmed outlier take at least this part of the trial. Others are sparse.
 const MIN_STALL_TIME_FRACTION: f64 = 0.2;
 /// An outlier is cleared only after this many samples, plus [`STALL_SAMPLE_WEIGHT`] for each stall.
 const MIN_SAMPLE_COUNT: u32 = 5;
@@ -57,6 +58,8 @@ pub(super) struct LinkEvidence {
     stall_count: u32,
     stall_time: Duration,
     has_new_stall: bool,
+    /// The current trial pings this link.
+    pub is_probed: bool,
     pub disk_delay: Duration,
     pub verdict: Option<Verdict>,
 }
@@ -98,13 +101,16 @@ impl LinkEvidence {
             slowness: Slowness { cause, delay },
             is_confirmed,
         };
-        if self.stall_count >= SUSPECT_STALL_COUNT.max(OUTLIER_FACTOR * stall_count) {
+        let are_stalls_dense = self.stall_time >= trial_age.mul_f64(MIN_STALL_TIME_FRACTION);
+        // The other links may have had no pings before the first stall.
+        let min_stall_count = SUSPECT_STALL_COUNT + u32::from(!are_stalls_dense);
+        if self.stall_count >= min_stall_count.max(OUTLIER_FACTOR * stall_count) {
             let background_counts = (others.iter())
                 .map(|other| other.stall_count.min(stall_count + MAX_BACKGROUND_EXCESS));
             let margin =
                 BACKGROUND_STALL_FACTOR * background_counts.sum::<u32>() / others.len() as u32;
-            let is_confirmed = self.stall_count >= CONFIRMED_STALL_COUNT + margin
-                && self.stall_time >= trial_age.mul_f64(MIN_STALL_TIME_FRACTION);
+            let is_confirmed =
+                self.stall_count >= CONFIRMED_STALL_COUNT + margin && are_stalls_dense;
             let delay = self.stall_time / self.stall_count;
             return Some(create_verdict(SlowCause::Stalls, delay, is_confirmed));
         }
@@ -162,19 +168,24 @@ impl OutlierDetector {
         }
     }
 
-    /// Updates the verdicts on `links`. Returns whether the caller must now ping them all.
+    /// Updates the verdicts on `links`. Returns whether the caller must now ping those with `is_probed`.
     pub fn advance_trial(&mut self, links: &mut [&mut LinkEvidence], now: Instant) -> bool {
         let trial = self.trial.get_or_insert_with(|| {
             // Only what all links were tested for alike may count.
             for link in &mut *links {
                 (link.sample_count, link.stall_count, link.stall_time) = (0, 0, Duration::ZERO);
+                link.is_probed = link.has_new_stall;
             }
             Trial {
                 start_time: now,
                 end_time: now + TRIAL_DURATION,
             }
         });
+        let needs_comparison = links.iter().any(|link| {
+            link.stall_count > 0 || link.verdict.is_some() || link.disk_delay > DISK_DELAY_MARGIN
+        });
         for link in &mut *links {
+            link.is_probed |= needs_comparison;
             if std::mem::take(&mut link.has_new_stall) && link.stall_count < CONFIRMED_STALL_COUNT {
                 trial.end_time = (now + TRIAL_DURATION).min(trial.start_time + MAX_TRIAL_DURATION);
             }

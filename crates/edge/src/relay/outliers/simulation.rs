@@ -24,6 +24,8 @@ struct Worker {
     /// When each link's unanswered ping was sent, and when its pong arrives.
     pings: [Option<(u64, u64)>; LINK_COUNT],
     ping_count: u64,
+    /// Of those, on the links without clients.
+    spare_ping_count: u64,
 }
 
 impl Worker {
@@ -37,6 +39,7 @@ impl Worker {
             links: Default::default(),
             pings: Default::default(),
             ping_count: 0,
+            spare_ping_count: 0,
         }
     }
 
@@ -60,10 +63,13 @@ impl Worker {
                 && (self.detector).advance_trial(&mut self.links.each_mut(), now);
             let has_request = self.random.random_ratio(1, BUSY_PING_MILLISECONDS as u32);
             for (index, ping) in self.pings.iter_mut().enumerate() {
-                if ping.is_none() && (is_probing || index == 0 && has_request) {
+                if ping.is_none()
+                    && (is_probing && self.links[index].is_probed || index == 0 && has_request)
+                {
                     let delay = get_delay(index, self.millisecond, &mut self.random);
                     *ping = Some((self.millisecond, self.millisecond + delay));
                     self.ping_count += 1;
+                    self.spare_ping_count += u64::from(index > 0);
                 }
             }
             if condition(self) {
@@ -159,6 +165,17 @@ fn independent_stalls_of_all_links_rarely_make_an_outlier() {
             "{stall_ratio}, {milliseconds}: {outlier_count}"
         );
     }
+}
+
+#[test]
+fn single_stalls_cause_no_pings_on_the_other_links() {
+    let mut worker = Worker::new(0);
+    let pause_once =
+        |index, time, _: &mut _| u64::from(index == 0) * compute_stop_delay(time, 400, 5000);
+    assert!(!worker.run_until(300.0, pause_once, Worker::has_outlier));
+    // The clients cause about 3,000.
+    assert!(worker.ping_count > 4000, "{} pings", worker.ping_count);
+    assert_eq!(worker.spare_ping_count, 0);
 }
 
 #[test]
