@@ -21,15 +21,18 @@ use super::{
     selection::{Candidate, is_equally_near},
 };
 
-/// Silence after a request that triggers a ping.
+/// Silence after a request that triggers a ping. On a link whose answers take longer, the ping waits for
+/// them, and its timeout is shorter by as much.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(100);
-/// Plus a round trip, it shortens [`ACTIVE_PING_DELAY`] while no input at all has followed the request. So a
+/// Plus a round trip, it replaces [`ACTIVE_PING_DELAY`] while no input at all has followed the request. So a
 /// ping reaches an origin while a CPU quota with a period of 100 ms has stopped it. Less would cost a
 /// lightly loaded worker more timer wake-ups.
 const UNANSWERED_PING_DELAY: Duration = Duration::from_millis(40);
 /// On a link that never falls silent, a ping shares a request's write at this interval, to detect stalls.
 /// It is no multiple of a usual period of a CPU quota, so that the pings meet all phases.
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(137);
+/// With requests of more connections than this since the latest ping, their closes do not cancel the next.
+const MAX_UNCONFIRMED_ID_COUNT: usize = 4;
 /// An origin closes an unused link after 30 s of silence.
 const IDLE_PING_DELAY: Duration = Duration::from_secs(20);
 /// An origin does not announce a fall of its utilization, so a link that shows more keeps its pings.
@@ -103,10 +106,9 @@ pub(super) struct Link {
     pub has_successor: bool,
     /// The origin has sent [`LONG_IDLE_PONG`].
     allows_long_idle: bool,
-    /// Whether a request was sent after the latest ping.
-    has_unconfirmed_data: bool,
-    /// The connection of all those requests, if they have only one.
-    sole_unconfirmed_id: Option<ConnectionId>,
+    /// The open connections that have sent a request after the latest ping. Once it is longer than
+    /// [`MAX_UNCONFIRMED_ID_COUNT`], only a ping changes it.
+    unconfirmed_ids: Vec<ConnectionId>,
     probe: Probe,
     /// Value and send time of the latest ping.
     last_ping: (u64, Instant),
@@ -140,8 +142,7 @@ impl Link {
             is_retired: false,
             has_successor: false,
             allows_long_idle: false,
-            has_unconfirmed_data: false,
-            sole_unconfirmed_id: None,
+            unconfirmed_ids: Vec::new(),
             probe: Probe::ScheduledAt(now),
             last_ping: (
                 RELEASE_PING_FLAGS | PACKING_PING_FLAG | OPEN_DESCRIPTOR_PING_FLAG,
@@ -238,20 +239,30 @@ impl Link {
     pub fn send_request(&mut self, id: ConnectionId, frame: EdgeFrame, now: Instant) {
         self.send(id, frame);
         self.request_count += 1;
-        if self.has_unconfirmed_data
+        if self.has_unconfirmed_data()
             && self.silence_start_time.is_none()
             && now >= self.last_ping.1 + BUSY_PING_INTERVAL
         {
             self.push_ping(now);
         }
-        let is_sole = !self.has_unconfirmed_data || self.sole_unconfirmed_id == Some(id);
-        self.sole_unconfirmed_id = is_sole.then_some(id);
-        (self.has_unconfirmed_data, self.has_connections) = (true, true);
-        if let Probe::ScheduledAt(time) = &mut self.probe {
-            let round_trip = self.candidate.origin.round_trip.get_estimate();
-            let delay = UNANSWERED_PING_DELAY + round_trip.unwrap_or_default();
-            *time = (*time).min(now + delay.min(ACTIVE_PING_DELAY));
+        let ids = &mut self.unconfirmed_ids;
+        if ids.len() <= MAX_UNCONFIRMED_ID_COUNT && !ids.contains(&id) {
+            ids.push(id);
         }
+        self.has_connections = true;
+        if let Probe::ScheduledAt(time) = self.probe {
+            self.probe = Probe::ScheduledAt(time.min(now + self.get_answer_delay()));
+        }
+    }
+
+    fn has_unconfirmed_data(&self) -> bool {
+        !self.unconfirmed_ids.is_empty()
+    }
+
+    /// Returns the time within which an origin usually answers a request.
+    fn get_answer_delay(&self) -> Duration {
+        let round_trip = self.candidate.origin.round_trip.get_estimate();
+        UNANSWERED_PING_DELAY + round_trip.unwrap_or_default()
     }
 
     /// Sends a ping unless one is unanswered.
@@ -305,15 +316,15 @@ impl Link {
     /// No client waits for a connection that the origin has closed. On a quiet link, this saves the
     /// origin a wake-up for a ping after each connection.
     pub fn handle_close(&mut self, id: ConnectionId, now: Instant) {
-        if self.has_unconfirmed_data && self.sole_unconfirmed_id == Some(id) {
-            self.has_unconfirmed_data = false;
+        if self.unconfirmed_ids.len() <= MAX_UNCONFIRMED_ID_COUNT {
+            self.unconfirmed_ids.retain(|other| *other != id);
             self.schedule_probe(now);
         }
     }
 
     fn schedule_probe(&mut self, now: Instant) {
-        self.probe = Probe::ScheduledAt(if self.has_unconfirmed_data {
-            now + ACTIVE_PING_DELAY
+        self.probe = Probe::ScheduledAt(if self.has_unconfirmed_data() {
+            now + ACTIVE_PING_DELAY.max(self.get_answer_delay())
         } else if self.has_connections {
             self.last_ping.1 + USED_PING_DELAY
         } else {
@@ -326,7 +337,7 @@ impl Link {
         let Candidate { load, evidence, .. } = &self.candidate;
         self.allows_long_idle
             && matches!(self.probe, Probe::ScheduledAt(_))
-            && !(self.has_connections || self.has_unconfirmed_data)
+            && !(self.has_connections || self.has_unconfirmed_data())
             && now + IDLE_PING_DELAY <= self.last_ping.1 + LONG_IDLE_PING_DELAY
             && self.get_usable_latency().is_some()
             && evidence.verdict.is_none()
@@ -399,7 +410,11 @@ impl Link {
     /// Sends a ping, or advances `liveness`.
     pub fn handle_timeout(&mut self, now: Instant) {
         if let Probe::ScheduledAt(_) = self.probe {
-            return self.send_ping(now);
+            let extra_delay = self.get_answer_delay().saturating_sub(ACTIVE_PING_DELAY)
+                * u32::from(self.has_unconfirmed_data());
+            self.send_ping(now);
+            self.probe = Probe::PendingSince(now.checked_sub(extra_delay).unwrap_or(now));
+            return;
         }
         self.probe = Probe::PendingSince(now);
         // The probe's answer is the evidence for `awaits_retransmission` if no other link to the origin is busy.
@@ -416,7 +431,7 @@ impl Link {
 
     fn send_ping(&mut self, now: Instant) {
         self.probe = Probe::PendingSince(now);
-        self.has_unconfirmed_data = false;
+        self.unconfirmed_ids.clear();
         self.push_ping(now);
     }
 
@@ -438,25 +453,28 @@ impl Link {
 mod tests {
     use super::*;
 
-    /// Returns the delay of the next ping after requests of `request_ids` and a `Close` of `closed_id`.
-    fn measure_ping_delay(request_ids: &[ConnectionId], closed_id: ConnectionId) -> Duration {
+    /// Returns the delay of the next ping after requests of `request_ids` and a `Close` of `closed_ids`.
+    fn measure_ping_delay(request_ids: &[ConnectionId], closed_ids: &[ConnectionId]) -> Duration {
         let now = Instant::now();
         let mut link = Link::new(now);
         for &id in request_ids {
             link.send_request(id, EdgeFrame::ClientData(b"GET"), now);
         }
         link.handle_input(now);
-        link.handle_close(closed_id, now);
+        (closed_ids.iter()).for_each(|id| link.handle_close(*id, now));
         link.get_deadline(&RelayConfig::default()) - now
     }
 
     #[test]
     fn ping_follows_a_request_unless_the_origin_has_closed_its_connection() {
-        assert_eq!(measure_ping_delay(&[1, 1], 1), USED_PING_DELAY);
+        assert_eq!(measure_ping_delay(&[1, 1], &[1]), USED_PING_DELAY);
+        assert_eq!(measure_ping_delay(&[1, 2, 1], &[2, 1]), USED_PING_DELAY);
+        let ids = [1, 2, 3, 4, 5, 6];
+        assert_eq!(measure_ping_delay(&ids, &ids[..5]), ACTIVE_PING_DELAY);
         for (request_ids, closed_id) in [(&[1][..], 2), (&[1, 2], 1), (&[1, 2], 2), (&[1, 2, 1], 1)]
         {
             assert_eq!(
-                measure_ping_delay(request_ids, closed_id),
+                measure_ping_delay(request_ids, &[closed_id]),
                 ACTIVE_PING_DELAY
             );
         }
@@ -464,7 +482,7 @@ mod tests {
 
     #[test]
     fn ping_follows_an_unanswered_request_within_the_period_of_a_cpu_quota() {
-        for (round_trip, expected_delay) in [(1, 41), (30, 70), (150, 100)] {
+        for (round_trip, expected_delay) in [(1, 41), (30, 70), (150, 190)] {
             let now = Instant::now();
             let mut link = Link::new(now);
             (link.candidate).record_round_trip(Duration::from_millis(round_trip), now);
@@ -472,6 +490,10 @@ mod tests {
             link.send_request(1, EdgeFrame::ClientData(b"GET"), now);
             let delay = link.get_deadline(&RelayConfig::default()) - now;
             assert_eq!(delay, Duration::from_millis(expected_delay));
+            link.handle_timeout(now + delay);
+            let failover_delay = link.get_deadline(&RelayConfig::default()) - now;
+            let expected_milliseconds = expected_delay.min(100) + 250 + 2 * round_trip;
+            assert_eq!(failover_delay, Duration::from_millis(expected_milliseconds));
         }
     }
 
