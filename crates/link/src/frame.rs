@@ -40,7 +40,7 @@ pub const SUCCESSOR_PONG: u64 = u64::MAX;
 pub const FULL_PONG: u64 = u64::MAX - 1;
 /// Undoes [`FULL_PONG`].
 pub const NOT_FULL_PONG: u64 = u64::MAX - 2;
-/// Sent in the same way by an origin with many links. The edge may then leave the link silent for
+/// Sent in the same way by an origin with many edges. The edge may then leave the link silent for
 /// [`LONG_IDLE_PING_DELAY`].
 pub const LONG_IDLE_PONG: u64 = u64::MAX - 3;
 pub const LONG_IDLE_PING_DELAY: Duration = Duration::from_mins(5);

@@ -260,6 +260,11 @@ impl Admission {
         .clone()
     }
 
+    /// Counts the edges that have used this process.
+    pub(crate) fn count_edges(&self) -> usize {
+        self.edges.lock().len()
+    }
+
     /// Whether edges have links to this origin, and it has room for a new client of none.
     pub(crate) fn is_full(&self) -> bool {
         let edges = self.edges.lock();

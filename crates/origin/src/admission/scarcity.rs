@@ -22,6 +22,15 @@ pub(crate) struct Scarcity {
 
 impl Admission {
     pub(crate) fn get_scarcity(&self) -> Option<Scarcity> {
+        (self.find_most_used_budget()).filter(|scarcity| scarcity.used_fraction > START_FRACTION)
+    }
+
+    /// Of the budgets that a connection holds, the greatest.
+    pub(crate) fn get_used_fraction(&self) -> f64 {
+        (self.find_most_used_budget()).map_or(0.0, |budget| budget.used_fraction)
+    }
+
+    fn find_most_used_budget(&self) -> Option<Scarcity> {
         let budgets = self.origin.budgets.lock();
         [Resource::Connections, Resource::Memory]
             .map(|resource| Scarcity {
@@ -30,7 +39,6 @@ impl Admission {
             })
             .into_iter()
             .max_by(|left, right| left.used_fraction.total_cmp(&right.used_fraction))
-            .filter(|scarcity| scarcity.used_fraction > START_FRACTION)
     }
 }
 

@@ -21,7 +21,7 @@ use super::engine::ConnectionKey;
 use crate::{
     admission::{EdgeIndex, Queue, Stage},
     connection::{Environment, Peer},
-    metrics::{METRICS, SentKind},
+    metrics::SentKind,
 };
 
 /// With more unsent bytes than this, a link gets no more bulk tags or body slices, so that small
@@ -34,9 +34,6 @@ const READ_BACKLOG: usize = 4 << 20;
 /// A link without connections is closed when it has been silent, or has accepted none of its
 /// backlog, for this long. One with connections outlasts [`LINK_OUTAGE_TIMEOUT`] by TCP's backoff.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// With more links than this, an origin sends [`LONG_IDLE_PONG`] (journal/idle-links.md).
-const MAX_FREQUENTLY_PINGED_LINK_COUNT: i64 = 64;
 
 /// An edge pings a link with connections every 2 s, so this much silence is an outage.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
@@ -199,11 +196,9 @@ impl Link {
         self.peer.output.get_unsent().len() > backlog_length
     }
 
-    /// Lets the edge ping seldom if this origin has many links. Call it when the edge gets an answer anyway.
+    /// Lets the edge ping seldom. Call it when the edge gets an answer anyway.
     pub fn announce_idle_allowance(&mut self) {
-        if self.idle_allowance.is_zero()
-            && METRICS.open_links.get() > MAX_FREQUENTLY_PINGED_LINK_COUNT
-        {
+        if self.idle_allowance.is_zero() {
             self.idle_allowance = LONG_IDLE_PING_DELAY;
             let frame = OriginFrame::Pong(LONG_IDLE_PONG);
             self.peer.output.push(SentKind::Control, LINK_ID, frame);

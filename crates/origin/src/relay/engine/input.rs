@@ -55,7 +55,7 @@ impl Engine {
                     link.peer
                         .output
                         .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value));
-                    if value & OPEN_DESCRIPTOR_PING_FLAG != 0 {
+                    if self.is_fleet_large && value & OPEN_DESCRIPTOR_PING_FLAG != 0 {
                         link.announce_idle_allowance();
                     }
                     if value & PADDING_PING_FLAG != 0 {

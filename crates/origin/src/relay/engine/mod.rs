@@ -1,6 +1,7 @@
 //! Everything that a worker does apart from I/O: frames and time go in, frames come out.
 
 mod agreements;
+mod idle_ticks;
 mod input;
 
 use std::{
@@ -21,6 +22,7 @@ use splitkey_link::{
 use splitkey_network::BlockList;
 use splitkey_tagging::Source;
 
+use self::idle_ticks::{AnnouncedState, IdleTicks};
 use super::{
     DRAIN_NOTICE_PERIOD, DRAIN_REQUEST_TIMEOUT, Dependencies,
     epoch::{BarrierBatch, FinishedBarrier, InputEpoch},
@@ -50,6 +52,12 @@ const RESPONSE_DURATION: Duration = Duration::from_millis(1);
 
 /// The period of the timeouts and of the reports to shared counters.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// With more edges than this, idle links get fewer pings and ticks (journal/idle-links.md).
+const MAX_SMALL_FLEET_EDGE_COUNT: usize = 32;
+
+/// Up to this used fraction of each of its budgets, an origin is full for no edge.
+const MAX_IDLE_USAGE: f64 = 0.5;
 
 /// The delay before another attempt at a deferred request or a paced body.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -97,6 +105,9 @@ pub struct Engine {
     delayed_links: Vec<LinkIndex>,
     retry_at: Option<Instant>,
     tick_at: Instant,
+    idle_ticks: IdleTicks,
+    /// At the last tick.
+    is_fleet_large: bool,
     date_seconds: u64,
     has_quorum: bool,
     /// The connection of the last frame, and how often that has changed.
@@ -163,6 +174,8 @@ impl Engine {
             delayed_links: Vec::new(),
             retry_at: None,
             tick_at: now,
+            idle_ticks: IdleTicks::new(now),
+            is_fleet_large: false,
             date_seconds: 0,
             has_quorum: true,
             last_input: (0, LINK_ID),
@@ -275,6 +288,7 @@ impl Engine {
         };
         let action = transition(connection, context).and_then(|()| connection.poll_action(context));
         self.mark_dirty(index);
+        self.idle_ticks.record_activity(now);
         let link = &mut self.links[index];
         match action {
             Ok(WorkerAction::Wait) => {}
@@ -503,7 +517,8 @@ impl Engine {
         for (key, transition) in sink.transitions {
             self.update(key, now, |_, _| transition);
         }
-        if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL {
+        if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL && !self.idle_ticks.is_idle(now)
+        {
             self.backlog_sampled_at = now;
             self.report_tag_delays();
         }
@@ -610,6 +625,9 @@ impl Engine {
         // The phase stays, so that the engines of one worker share a wake-up.
         let phase = (now - self.tick_at).as_nanos() % TICK_INTERVAL.as_nanos();
         self.tick_at = now + TICK_INTERVAL - Duration::from_nanos(phase as u64);
+        if self.try_skip_tick(now) {
+            return Vec::new();
+        }
         self.measure_demand(now);
         self.environment.scarcity = self.admission.get_scarcity();
         let block_list = self.environment.client_controls.block_list.load_full();
@@ -648,6 +666,23 @@ impl Engine {
             .collect()
     }
 
+    fn try_skip_tick(&mut self, now: Instant) -> bool {
+        self.is_fleet_large = self.admission.count_edges() > MAX_SMALL_FLEET_EDGE_COUNT;
+        let demand = self.admission.tag_demand.get_demand();
+        if !self.is_fleet_large
+            || !self.connections.is_empty()
+            || (demand.get_utilization()).max(self.admission.get_used_fraction()) > MAX_IDLE_USAGE
+        {
+            self.idle_ticks.record_activity(now);
+        }
+        let state = AnnouncedState {
+            is_learner: self.load.is_learner,
+            is_catching_up: demand.is_catching_up,
+            host_expiry: self.environment.certificates.get_host_expiry(),
+        };
+        (self.idle_ticks).try_skip_tick(state, self.load.barrier_latency, now)
+    }
+
     /// Returns a link that may have gained output since it was last returned.
     pub fn pop_dirty_link(&mut self) -> Option<LinkIndex> {
         let index = self.dirty_links.pop()?;
@@ -683,6 +718,9 @@ impl Engine {
             link.peer.output.get_unsent().len(),
         );
         link.peer.output.is_congested &= remaining_length > 0;
+        if remaining_length > 0 {
+            self.idle_ticks.record_activity(now);
+        }
         self.environment
             .handle
             .set_link_paused(link.peer.tag_link, !has_room);
