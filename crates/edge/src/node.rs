@@ -89,6 +89,14 @@ impl EdgeNode {
         };
         let relay = relay::start(config.relay.clone(), inputs, listeners)
             .context("keys `https_address` and `relay`")?;
+        let (mut members, origins) = (control.subscribe_members(), control.subscribe_origins());
+        let task_relay = relay.clone();
+        splitkey_link::spawn_supervised(async move {
+            while members.changed().await.is_ok() {
+                let edge_count = members.borrow_and_update().len();
+                task_relay.set_fleet_size(edge_count, origins.borrow().len());
+            }
+        });
         let plain_http = (config.http_address).map(|_| Arc::<PlainHttpTable>::default());
         if let Some((address, table)) = config.http_address.zip(plain_http.as_ref()) {
             let listener = listeners.bind(address).context("key `http_address`")?;

@@ -58,6 +58,7 @@ pub(crate) struct Metrics {
     pub open_connections: IntGauge,
     pub reclaimed_connections: IntCounter,
     pub open_links: IntGauge,
+    pub link_calls: IntCounter,
     pub descriptors: IntGauge,
     pub takeovers: IntCounter,
 }
@@ -129,6 +130,10 @@ fn register_metrics() -> prometheus::Result<Metrics> {
         reclaimed_connections: register_int_counter!(
             "splitkey_origin_reclaimed_connections_total",
             "Idle client connections closed early, because connections or their memory were running out."
+        )?,
+        link_calls: register_int_counter!(
+            "splitkey_origin_link_calls_total",
+            "Reads and writes of the edges' links. Each is at least one packet."
         )?,
         descriptors: register_int_gauge!(
             "splitkey_origin_descriptors",

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use prometheus::{IntCounter, register_int_counter};
 use rustc_hash::FxHashSet;
-use slotmap::SlotMap;
+use slotmap::{SecondaryMap, SlotMap};
 use splitkey_link::frame::Attach;
 use splitkey_record::{
     ContentType, RecordTagger, Reservation, TagBatch, count_records, split_into_records,
@@ -33,6 +33,10 @@ const BATCH_SIZE: u64 = 2 * CHUNK_SIZE;
 /// A stream yields to the others once it has added this many bytes to a batch.
 const TURN_SIZE: u64 = CHUNK_SIZE / 2;
 const SOURCE_SAMPLE_COUNT: u64 = 16;
+/// About the most that a queued response costs its worker: a load and its tags.
+const MAX_RESPONSE_DURATION: Duration = Duration::from_millis(1);
+/// The same without a load and without a body. Each byte adds a nanosecond.
+const MIN_RESPONSE_DURATION: Duration = Duration::from_micros(100);
 
 static TAGGED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -85,6 +89,14 @@ pub struct AttachedStream {
     pub length: u64,
     /// The end offset of each blob range among them.
     pub range_ends: VecDeque<u64>,
+}
+
+/// A link's streams that wait for their handle or for a load.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    pub stream_count: u32,
+    /// The worker's time that they may need.
+    pub duration: Duration,
 }
 
 struct Link {
@@ -203,10 +215,27 @@ impl TagHandle {
         meter.measure_capacity(now)
     }
 
-    /// Counts the link's streams that wait for this handle or for a load.
-    pub fn count_queued_streams(&self, link_id: LinkId) -> usize {
-        let link = &self.links[link_id];
-        link.ready_streams.len() + link.loading_streams.len()
+    /// Returns the backlog of each link that has one. A chunk that several streams await is one load.
+    pub fn estimate_backlogs(&self) -> SecondaryMap<LinkId, Backlog> {
+        let (mut backlogs, mut chunks) = (SecondaryMap::new(), FxHashSet::default());
+        for (link_id, link) in &self.links {
+            let keys = (link.ready_streams.iter().map(|id| &id.key)).chain(&link.loading_streams);
+            let mut backlog = Backlog::default();
+            for stream in keys.filter_map(|key| link.streams.get(*key)) {
+                let needs_load =
+                    (stream.get_awaited_chunk()).is_some_and(|chunk| chunks.insert(chunk));
+                let tag_duration = Duration::from_nanos(stream.get_unemitted_length());
+                backlog.stream_count += 1;
+                backlog.duration += match needs_load {
+                    true => MAX_RESPONSE_DURATION,
+                    false => (MIN_RESPONSE_DURATION + tag_duration).min(MAX_RESPONSE_DURATION),
+                };
+            }
+            if backlog.stream_count > 0 {
+                backlogs.insert(link_id, backlog);
+            }
+        }
+        backlogs
     }
 
     pub fn open_stream(&mut self, tagger: RecordTagger, link_id: LinkId, token: u64) -> StreamId {

@@ -56,7 +56,7 @@ pub use descriptor::{
     Descriptor, DescriptorSender, DescriptorTable, DescriptorUse, ResponseSummary, Update,
     UpdateReply,
 };
-pub use handle::{AttachedStream, LinkId, StreamId, TagHandle, TagSink};
+pub use handle::{AttachedStream, Backlog, LinkId, StreamId, TagHandle, TagSink};
 pub use splitkey_store::ReadError as ContentError;
 
 /// The longest blob range that a worker tags itself, without waiting for the scheduler.

@@ -296,6 +296,18 @@ impl Stream {
         matches!(self.state, State::Loading)
     }
 
+    /// Returns the blob and the index of the chunk whose load the stream waits for.
+    pub fn get_awaited_chunk(&self) -> Option<(BlobRef, u64)> {
+        match self.outputs.front().filter(|_| self.is_loading())? {
+            Output::Blob { pin, range, .. } => Some((pin.blob(), range.start / CHUNK_SIZE)),
+            Output::Literal(..) => None,
+        }
+    }
+
+    pub fn get_unemitted_length(&self) -> u64 {
+        self.queued_length - self.position
+    }
+
     pub fn has_undrained_content(&self) -> bool {
         !self.undrained_pins.is_empty()
     }

@@ -149,6 +149,13 @@ impl Relay {
         }
     }
 
+    pub(crate) fn set_fleet_size(&self, edge_count: usize, origin_count: usize) {
+        let has_affinity = selection::allows_affinity(edge_count, origin_count);
+        for worker in self.workers.iter() {
+            (worker.has_affinity).store(has_affinity, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
     pub(crate) fn get_block_list(&self) -> Arc<BlockList> {
         self.limits.block_list.borrow().clone()
     }

@@ -2,14 +2,19 @@
 //!
 //! Origins that are about equally near form a tier. The connection is offered to the tiers in
 //! ascending order of latency, and within each in a rotation over the tier's window, weighted by spare
-//! tag capacity. Each origin takes the share of such offers that it has announced.
+//! tag capacity. Each origin takes the share of such offers that it has announced. In a large fleet the
+//! workers divide the window among themselves instead, so that requests share packets
+//! (journal/bugs/h803-concentration-ignores-packet-rate.md).
 
 use std::{
+    hash::BuildHasher,
     ops::Deref,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxBuildHasher;
 use splitkey_link::frame::{OriginDemand, OriginLoad};
 
 use super::outliers::LinkEvidence;
@@ -24,6 +29,13 @@ const LATENCY_TOLERANCE: Duration = Duration::from_millis(10);
 const OVERLOAD_UTILIZATION: f64 = 0.8;
 /// Of a candidate's `deficit`, in connections.
 const MAX_DEFICIT: f64 = 2.0;
+/// With this many edges for each origin, workers that each keep to one origin spread evenly enough.
+const MIN_AFFINITY_EDGES_PER_ORIGIN: usize = 12;
+
+/// Whether each worker may send all of its connections to one origin.
+pub(super) fn allows_affinity(edge_count: usize, origin_count: usize) -> bool {
+    edge_count >= MIN_AFFINITY_EDGES_PER_ORIGIN * origin_count
+}
 
 /// Whether `latency` counts as no more than `least_latency`.
 pub(super) fn is_equally_near(latency: Duration, least_latency: Duration) -> bool {
@@ -120,6 +132,13 @@ impl Candidate {
                 .is_some_and(|demand| demand.get_utilization() >= OriginDemand::SPILL_LIMIT)
     }
 
+    /// Returns an exponentially distributed number that is fixed for `seed` and this origin. Divided by
+    /// the weights, each origin's is the least for a part of all seeds that is in proportion to its weight.
+    fn get_rendezvous_score(&self, seed: u64) -> f64 {
+        let seed = seed ^ FxBuildHasher.hash_one(&self.origin.name);
+        -(1.0 - SmallRng::seed_from_u64(seed).random::<f64>()).ln()
+    }
+
     /// An unmeasured link is last.
     fn get_tier_key(&self) -> (bool, Duration) {
         let latency = self.get_latency().unwrap_or(Duration::from_hours(1));
@@ -153,10 +172,12 @@ pub(super) fn rank_origins<Key>(
     tier_lengths
 }
 
-/// Returns the key of the candidate that takes the connection. With `is_surge`, whole tiers rotate.
+/// Returns the key of the candidate that takes the connection. With `is_surge`, the window is the whole
+/// tier. With an `affinity_seed`, the choice changes only with the weights.
 pub(super) fn choose_origin<Key: Copy>(
     mut candidates: Vec<(Key, &mut Candidate)>,
     is_surge: bool,
+    affinity_seed: Option<u64>,
 ) -> Option<Key> {
     if candidates
         .iter()
@@ -167,18 +188,24 @@ pub(super) fn choose_origin<Key: Copy>(
     let mut tier_start = 0;
     // No `share` is zero, so the loop ends.
     (rank_origins(&mut candidates).into_iter().cycle()).find_map(|tier_length| {
-        let key = offer_to_tier(&mut candidates[tier_start..][..tier_length], is_surge);
+        let tier = &mut candidates[tier_start..][..tier_length];
+        let key = offer_to_tier(tier, is_surge, affinity_seed);
         tier_start = (tier_start + tier_length) % candidates.len();
         key
     })
 }
 
-/// Smooth weighted round robin.
-fn offer_to_tier<Key: Copy>(tier: &mut [(Key, &mut Candidate)], is_surge: bool) -> Option<Key> {
+/// Smooth weighted round robin, or weighted rendezvous hashing with an `affinity_seed`.
+fn offer_to_tier<Key: Copy>(
+    tier: &mut [(Key, &mut Candidate)],
+    is_surge: bool,
+    affinity_seed: Option<u64>,
+) -> Option<Key> {
     let candidates = tier.iter().map(|(_, candidate)| candidate);
     let has_demands = (candidates.clone()).all(|candidate| candidate.demand.is_some());
-    let is_concentrated =
-        !is_surge && (candidates.clone()).all(|candidate| candidate.load.utilization.is_some());
+    let may_concentrate =
+        (candidates.clone()).all(|candidate| candidate.load.utilization.is_some());
+    let is_concentrated = may_concentrate && !is_surge;
     let window =
         compute_window(candidates.clone().map(|candidate| {
             (candidate.get_utilization().filter(|_| is_concentrated)).unwrap_or(1.0)
@@ -197,16 +224,22 @@ fn offer_to_tier<Key: Copy>(tier: &mut [(Key, &mut Candidate)], is_surge: bool) 
         }
     }));
     let total_weight: f64 = weights.iter().sum();
-    for ((_, candidate), weight) in tier.iter_mut().zip(weights) {
-        // The bound keeps declined offers from accumulating. An origin outside the window is last.
-        candidate.deficit = match weight {
-            0.0 => -MAX_DEFICIT,
-            _ => (candidate.deficit + weight / total_weight).clamp(-MAX_DEFICIT, MAX_DEFICIT),
-        };
-    }
-    let mut queue = Vec::from_iter(tier);
-    queue.sort_by(|(_, left), (_, right)| right.deficit.total_cmp(&left.deficit));
-    queue.into_iter().find_map(|(key, candidate)| {
+    let mut queue = Vec::from_iter(tier.iter_mut().zip(weights).map(
+        |((key, candidate), weight)| {
+            // The bound keeps declined offers from accumulating. An origin outside the window is last.
+            candidate.deficit = match weight {
+                0.0 => -MAX_DEFICIT,
+                _ => (candidate.deficit + weight / total_weight).clamp(-MAX_DEFICIT, MAX_DEFICIT),
+            };
+            let rank = match affinity_seed.filter(|_| may_concentrate) {
+                Some(seed) => candidate.get_rendezvous_score(seed) / weight,
+                None => -candidate.deficit,
+            };
+            (rank, key, candidate)
+        },
+    ));
+    queue.sort_by(|(left, ..), (right, ..)| left.total_cmp(right));
+    queue.into_iter().find_map(|(_, key, candidate)| {
         let is_taken = candidate.offers.take_offer(candidate.load.share.get());
         candidate.deficit -= f64::from(is_taken);
         is_taken.then_some(*key)
@@ -244,7 +277,7 @@ mod tests {
         let mut counts = [0; N];
         for _ in 0..300 {
             let candidates = candidates.iter_mut().enumerate().collect();
-            counts[choose_origin(candidates, false).unwrap()] += 1;
+            counts[choose_origin(candidates, false, None).unwrap()] += 1;
         }
         counts
     }
@@ -254,7 +287,7 @@ mod tests {
         let mut candidates = [150, 20, 100, 24].map(|latency| create_candidate(latency, 255));
         candidates[1] = create_with_demand((20, 0, 1000));
         assert_eq!(count_choices(candidates), [0, 150, 0, 150]);
-        assert_eq!(choose_origin::<()>(Vec::new(), false), None);
+        assert_eq!(choose_origin::<()>(Vec::new(), false, None), None);
     }
 
     #[test]
@@ -296,12 +329,55 @@ mod tests {
                     }
                 }
                 let candidates = candidates.iter_mut().enumerate().collect();
-                counts[choose_origin(candidates, false).unwrap()] += 1;
+                counts[choose_origin(candidates, false, None).unwrap()] += 1;
             }
             assert!(
                 counts.iter().all(|count| (10..88).contains(count)),
                 "{counts:?} with a report every {report_interval} connections"
             );
+        }
+    }
+
+    #[test]
+    fn workers_of_a_large_fleet_keep_to_one_origin_and_divide_the_window_by_weight() {
+        let choose = |names: &[&str], utilization: f64, seed| {
+            let mut candidates = Vec::from_iter(names.iter().map(|name| {
+                let mut candidate = create_candidate(20, 255);
+                candidate.origin.name = (*name).into();
+                candidate.load.utilization = Some(OriginLoad::encode_utilization(utilization));
+                candidate
+            }));
+            let mut choices = Vec::from_iter((0..10).map(|_| {
+                choose_origin(
+                    candidates.iter_mut().enumerate().collect(),
+                    false,
+                    Some(seed),
+                )
+            }));
+            choices.dedup();
+            assert_eq!(choices.len(), 1, "seed {seed}");
+            choices[0].unwrap()
+        };
+        let names = ["origin-0", "origin-1", "origin-2", "origin-3"];
+        // In the second row, the window's parts are 1, 0.75, 0.625 and 0.5.
+        for (utilization, expected_counts) in [
+            (0.1, [2000, 0, 0, 0]),
+            (0.35, [640, 480, 400, 320].map(|count| count * 2000 / 1840)),
+            (0.5, [500; 4]),
+        ] {
+            let mut counts = [0_u32; 4];
+            (0..2000).for_each(|seed| counts[choose(&names, utilization, seed)] += 1);
+            let is_close =
+                |(count, expected): (&u32, u32)| count.abs_diff(expected) <= expected / 8;
+            assert!(
+                counts.iter().zip(expected_counts).all(is_close),
+                "{counts:?}"
+            );
+        }
+        // The loss of an origin moves only its own workers.
+        for seed in 0..200 {
+            let choice = choose(&names, 0.5, seed);
+            assert!(choice == 3 || choose(&names[..3], 0.5, seed) == choice);
         }
     }
 

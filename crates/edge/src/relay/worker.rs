@@ -51,6 +51,7 @@ pub(super) struct WorkerHandle {
     pub has_origin_capacity: AtomicBool,
     /// An origin has reported this edge's name as revoked.
     pub is_edge_revoked: AtomicBool,
+    pub has_affinity: AtomicBool,
     pub client_count: AtomicUsize,
     busy_nanoseconds: AtomicU64,
     /// The number of this edge's workers that have an accepting link.
@@ -105,6 +106,7 @@ impl WorkerHandle {
             is_overloaded: AtomicBool::new(false),
             has_origin_capacity: AtomicBool::new(false),
             is_edge_revoked: AtomicBool::new(false),
+            has_affinity: AtomicBool::new(false),
             client_count: AtomicUsize::new(0),
             busy_nanoseconds: AtomicU64::new(0),
             accepting_count,
@@ -256,6 +258,7 @@ impl<Source: ContentSource> Worker<Source> {
             let own_count = usize::from(self.handle.is_accepting());
             self.engine.is_edge_accepting = self.handle.accepting_count.load(Relaxed) > own_count;
             self.engine.is_edge_revoked = self.handle.is_edge_revoked.load(Relaxed);
+            self.engine.has_affinity = self.handle.has_affinity.load(Relaxed);
             while let Some(link_index) = self.engine.handle_timeouts(now) {
                 self.close_link(link_index, ErrorKind::TimedOut.into(), now);
             }

@@ -30,6 +30,9 @@ const UTILIZATION_HALF_LIFE: Duration = Duration::from_secs(1);
 const THREAD_WEIGHT: f64 = 2.0 / 3.0;
 /// Above the utilization at which a worker passes shards to another.
 const SATURATED_THREAD_UTILIZATION: f64 = 0.9;
+/// Reads and writes of links a second, each at least one packet, that one receive queue and its core
+/// are taken to handle. It is no limit: it only spreads connections over equally near origins.
+const SATURATED_LINK_CALL_RATE: f64 = 100_000.0;
 /// A disk with this delay counts as fully used, so load spreads from a busy disk before edges call it slow.
 const SATURATED_DISK_DELAY: Duration = Duration::from_millis(100);
 
@@ -79,7 +82,7 @@ impl ShareController {
 #[derive(Clone)]
 pub struct LoadConfig {
     /// Per second, in the order of [`read_totals`].
-    rates: [f64; 4],
+    rates: [f64; 5],
     max_connections: f64,
     core_count: f64,
     tag_demand: TagDemand,
@@ -107,6 +110,7 @@ impl LoadConfig {
                 config.workers.get() as f64,
                 uplink_rate,
                 admission.handshakes_per_second.into(),
+                SATURATED_LINK_CALL_RATE,
             ],
             max_connections: admission.max_connections.into(),
             core_count: config.workers.get() as f64,
@@ -129,8 +133,9 @@ fn sum_counters(counters: &[prometheus::IntCounter]) -> f64 {
     counters.iter().map(|counter| counter.get() as f64).sum()
 }
 
-/// Returns the CPU seconds of this thread and of the process, the bytes sent and the handshakes.
-fn read_totals() -> [f64; 4] {
+/// Returns the CPU seconds of this thread and of the process, the bytes sent, the handshakes, and the
+/// reads and writes of links.
+fn read_totals() -> [f64; 5] {
     let read_seconds = |clock| {
         let time = clock_gettime(clock);
         time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
@@ -140,6 +145,7 @@ fn read_totals() -> [f64; 4] {
         read_seconds(ClockId::ProcessCPUTime),
         sum_counters(&METRICS.sent_bytes),
         sum_counters(&METRICS.handshakes),
+        METRICS.link_calls.get() as f64,
     ]
 }
 
@@ -155,7 +161,7 @@ fn scale_thread_utilization(utilization: f64, active_fraction: f64) -> f64 {
 /// Must stay on one worker's thread.
 pub(super) struct LoadSampler {
     config: LoadConfig,
-    totals: [f64; 4],
+    totals: [f64; 5],
     sampled_at: Instant,
     announced_utilization: f64,
     process_utilization: f64,
@@ -188,7 +194,7 @@ impl LoadSampler {
         self.sampled_at = now;
         let connection_utilization =
             METRICS.open_connections.get() as f64 / self.config.max_connections;
-        let [thread, process, uplink, handshakes] = std::array::from_fn(|index| {
+        let [thread, process, uplink, handshakes, link_calls] = std::array::from_fn(|index| {
             let amount = self.totals[index] - previous_totals[index];
             amount / (self.config.rates[index] * elapsed.as_secs_f64())
         });
@@ -207,6 +213,7 @@ impl LoadSampler {
             limit_utilization,
             self.process_utilization,
             THREAD_WEIGHT * thread,
+            link_calls,
             has_refused.into(),
             disk_delay.div_duration_f64(SATURATED_DISK_DELAY),
         ]

@@ -465,7 +465,41 @@ fn loaders_run_at_most_64_chunks_ahead_of_a_handle() {
         assert_eq!(loads.count(), expected_count);
     }
     assert!((10..200).all(|token| checker.get_client(token).received == 1000));
-    assert_eq!(handle.count_queued_streams(link), 0);
+    assert!(handle.estimate_backlogs().is_empty());
+}
+
+#[test]
+fn backlog_counts_each_load_once_and_small_responses_by_their_length() {
+    let fixture = Fixture::new(&[64 * CHUNK_SIZE]);
+    let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
+    let (mut handle, now) = (tagging.create_handle(Waker::noop().clone()), Instant::now());
+    let (mut checker, link) = (Checker::new(&fixture), handle.open_link("edge"));
+    for token in 0..2000 {
+        checker.open_client(&mut handle, link, token);
+        let (offset, length) = (
+            token % 10 * CHUNK_SIZE,
+            if token < 1900 { 4000 } else { 2 << 20 },
+        );
+        checker.push_range(
+            &mut handle,
+            token,
+            fixture.get_first_blob(),
+            offset,
+            offset + length,
+        );
+    }
+    let get_backlog = |handle: &TagHandle| {
+        let backlog = handle.estimate_backlogs()[link];
+        (backlog.stream_count, backlog.duration.as_micros())
+    };
+    assert_eq!(get_backlog(&handle), (2000, 1900 * 104 + 100 * 1000));
+    while handle.run(now, &mut checker) {}
+    let (stream_count, microseconds) = get_backlog(&handle);
+    assert_eq!(stream_count, 2000);
+    assert!(
+        (297_600..=297_600 + 10 * 896).contains(&microseconds),
+        "{microseconds}"
+    );
 }
 
 #[test]

@@ -90,7 +90,7 @@ impl Fleet {
                 candidate.demand = Some(report[*index]);
                 self.is_alive[*index]
             });
-            let origin = choose_origin(candidates, false).unwrap();
+            let origin = choose_origin(candidates, false, None).unwrap();
             let rate = random.random_range(625_000..1_875_000) * random.random_range(1..=2);
             worker.downloads.push((origin, rate));
             self.demands[origin].committed += rate;

@@ -67,6 +67,8 @@ pub struct Engine<Socket, Source: ContentSource> {
     pub is_edge_accepting: bool,
     /// Whether an origin has reported this edge's name as revoked. The caller sets it.
     pub is_edge_revoked: bool,
+    /// The fleet is so large that this worker may send all of its connections to one origin.
+    pub has_affinity: bool,
 }
 
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
@@ -83,7 +85,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             literal_buffer: None,
             route_count: 0,
             random: SmallRng::seed_from_u64(seed),
-            opening: opening::Opening::new(now),
+            opening: opening::Opening::new(seed, now),
             outlier_detector: OutlierDetector::new(now),
             has_report_change: false,
             download_deadline: None,
@@ -93,6 +95,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             is_draining: false,
             is_edge_accepting: false,
             is_edge_revoked: false,
+            has_affinity: false,
         }
     }
 

@@ -26,6 +26,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Opening {
     surge_detector: SurgeDetector,
+    affinity_seed: u64,
     /// The certificates of origins that may return, each with the end of the wait for it.
     departures: Vec<(HostExpiry, Instant)>,
     /// When [`Engine::open_waiting_connections`] is due.
@@ -33,8 +34,9 @@ pub(super) struct Opening {
 }
 
 impl Opening {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(affinity_seed: u64, now: Instant) -> Self {
         Self {
+            affinity_seed,
             surge_detector: SurgeDetector::new(now),
             departures: vec![(HostExpiry::default(), now + FIRST_LINKS_TIMEOUT)],
             retry_time: None,
@@ -97,7 +99,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             return true;
         }
         let is_surge = (self.opening.surge_detector).detect_surge(self.connections.len(), now);
-        let Some(link_index) = choose_origin(candidates, is_surge) else {
+        let affinity_seed = self.has_affinity.then_some(self.opening.affinity_seed);
+        let Some(link_index) = choose_origin(candidates, is_surge, affinity_seed) else {
             return false;
         };
         let route = self.create_route(index, link_index);

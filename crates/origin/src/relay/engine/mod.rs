@@ -47,9 +47,6 @@ const TURNS_PER_RUN: u32 = 8;
 /// The shortest period at which the backlog of responses that wait for tags is sampled.
 const BACKLOG_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// About the most that a queued response costs its worker: a load and its tags.
-const RESPONSE_DURATION: Duration = Duration::from_millis(1);
-
 /// The period of the timeouts and of the reports to shared counters.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -526,27 +523,25 @@ impl Engine {
     }
 
     fn report_tag_delays(&mut self) {
-        let mut response_counts = FxHashMap::<EdgeIndex, u64>::default();
+        let backlogs = self.environment.handle.estimate_backlogs();
+        let mut edge_microseconds = FxHashMap::<EdgeIndex, u64>::default();
         for (_, link) in &self.links {
             // Queued handshakes will add responses. Without a backlog they are only a burst to pace.
-            let stream_count = self
-                .environment
-                .handle
-                .count_queued_streams(link.peer.tag_link);
-            if stream_count > 0 {
-                *response_counts.entry(link.get_edge_index()).or_default() +=
-                    (stream_count + link.handshake_queue.len().min(stream_count)) as u64;
+            if let Some(backlog) = backlogs.get(link.peer.tag_link) {
+                let handshake_count = backlog.stream_count.min(link.handshake_queue.len() as u32);
+                let duration =
+                    backlog.duration + backlog.duration / backlog.stream_count * handshake_count;
+                *edge_microseconds.entry(link.get_edge_index()).or_default() +=
+                    duration.as_micros() as u64;
             }
         }
         self.is_shedding = false;
         for (_, link) in &mut self.links {
-            let count_ahead = response_counts
-                .get(&link.get_edge_index())
-                .map_or(0, |own_count| {
-                    count_items_ahead(response_counts.values().copied(), *own_count)
-                });
+            let delay = (edge_microseconds.get(&link.get_edge_index())).map_or(0, |own| {
+                count_items_ahead(edge_microseconds.values().copied(), *own)
+            });
             let controller = &mut link.peer.controller;
-            controller.report_delay(Queue::Tags, RESPONSE_DURATION * count_ahead as u32);
+            controller.report_delay(Queue::Tags, Duration::from_micros(delay));
             self.is_shedding |= controller.is_over_limit(Queue::Tags, Stage::Connection);
         }
     }

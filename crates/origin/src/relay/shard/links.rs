@@ -12,6 +12,7 @@ use splitkey_link::{PeerIdentity, RelayStream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Shard;
+use crate::metrics::METRICS;
 use crate::relay::{InputEpoch, LinkError, LinkIndex, scheduler::ReadQuotas};
 
 /// The most that one link is read, or written, in a turn.
@@ -200,6 +201,7 @@ impl Shard {
             return Ok(false);
         }
         socket.read_at = now;
+        METRICS.link_calls.inc();
         let start = self.plaintext.len();
         self.plaintext.extend_from_slice(&socket.partial_input);
         let receive = || socket.stream.receive(scratch, &mut self.plaintext);
@@ -270,7 +272,9 @@ impl Shard {
         let remaining_length = self.engine.send_output(index, max_length, now, |frames| {
             result = socket.stream.enqueue(frames)
         });
-        let is_throttled = result? < WRITE_LENGTH;
+        let enqueued_length = result?;
+        METRICS.link_calls.inc_by((enqueued_length > 0).into());
+        let is_throttled = enqueued_length < WRITE_LENGTH;
         socket.is_writable = socket.is_writable && socket.stream.flush()?;
         let delay = if socket.is_readable && self.engine.accepts_input(index) {
             Some(Duration::ZERO)
