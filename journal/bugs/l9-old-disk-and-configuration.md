@@ -45,6 +45,16 @@ such an origin.
 The argument above holds for the origin, but an edge knows more: it has seen the membership with the added origins. It now stores that entry's log ID, and the lone origin refuses it
 ([cluster identity](../cluster-identity.md)). The case `--alone` passes. An edge that never saw the addition, or has lost its disk, has only the origin's knowledge, and the argument then applies to it too.
 
+## Closed for commands that have seen the growth
+
+While the added origins were down, the old one confirmed publishes, which are lost when it joins them. A command already stated its record's log position, but never advanced it, and origins checked only the epoch.
+Now the survey advances it to the newest membership, and origins check it after their barrier, as for an edge.
+
+A review (a model) found that a command could take the position of the lone recovery, which disappears without a new epoch when that origin rejoins. The intact site would then refuse it for good.
+So the record takes only the position of a membership with several origins.
+
+It costs one write of the record after each restart or change of members, and an origin that is behind a recovery answers 503 until it has caught up. The test is `test_old_sole_origin_confirms_publish.py`.
+
 ## Still open
 
-While the added origins are down, the old one confirms publishes, which are lost when it joins them. Untried: commands remember the newest membership, as edges do. `test_old_sole_origin_confirms_publish.py` is an expected failure.
+A command that has not run since the growth, or cannot write its record, has only the origin's knowledge, so the argument above applies. The case `--without-record` is an expected failure.

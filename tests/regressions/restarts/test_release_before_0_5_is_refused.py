@@ -68,6 +68,7 @@ def test_origin_refuses_older_edge():
 
 @pytest.mark.bug("H92")
 @pytest.mark.bug("H92", "--0.2")
+@pytest.mark.bug("L800", "--0.4")
 def test_edge_reports_older_origin():
     with Cluster(binary=get_old_binary()) as cluster:
         restart_with_binary(cluster, cluster.edges[0], BINARY)

@@ -234,6 +234,7 @@ impl Catalog {
                 node.find_leader().context("no leader")?;
                 // A removed origin still names its leader for an election timeout.
                 let applied = node.wait_for_barrier().await?;
+                applied.check_cluster(&context.author.expected_cluster)?;
                 let member = (applied.progress.membership).get_node(&node.get_position().node_id);
                 member.map(drop).context("not a member")
             }),

@@ -172,9 +172,16 @@ impl Catalog {
         self.node.record_replacement(replacement, source)
     }
 
-    /// Fails unless this cluster is the site for a command that states `expected`.
+    /// Fails unless this cluster is the site for a command that states `expected`, and has the entry that it names.
+    /// This process must have passed a read barrier. If it has yet to apply a later recovery, it fails until it has.
     pub fn check_command(&self, expected: &ExpectedCluster) -> anyhow::Result<()> {
-        self.node.check_command(expected)
+        self.node.check_command(expected)?;
+        Ok(self
+            .node
+            .storage
+            .state
+            .get_applied()
+            .check_cluster(expected)?)
     }
 
     pub fn find_replacement(&self) -> Option<Replacement> {

@@ -43,6 +43,17 @@ pub fn judge_reports(
             ..record.clone()
         });
     }
+    // An origin's disk from before the latest change of the members must not satisfy the record. Such an origin can
+    // recover alone, and discard that entry when it rejoins, so the position of a sole member is not taken.
+    let checkpoints = (candidates.iter())
+        .filter(|(name, identity, _)| {
+            Some(*identity) == recorded && !revoked_origins.contains(*name)
+        })
+        .filter_map(|(_, _, report)| report.checkpoint.filter(|_| report.members.len() > 1));
+    let newest = (checkpoints.chain(record.checkpoint)).max_by_key(|own| own.position.index);
+    if newest != record.checkpoint {
+        new_record.get_or_insert_with(|| record.clone()).checkpoint = newest;
+    }
     for (name, identity, report) in &candidates {
         let is_better = site.map_or_else(
             || report.is_default_site(origins),
@@ -174,6 +185,26 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn record_takes_the_newest_position_of_the_origins_that_satisfy_it() {
+        let record = ClusterRecord {
+            checkpoint: Some(create_checkpoint((1, 0))),
+            ..ClusterRecord::default()
+        };
+        let mut reports = ["ab", "ba", "cd", "e"].map(|name| create_report((name, (1, 0))));
+        for ((_, report), index) in reports.iter_mut().zip([0, 5, 9, 9]) {
+            report.checkpoint.as_mut().unwrap().position.index = index;
+        }
+        reports[2].1.mismatch = Some(splitkey_link::ClusterMismatch::LostEntries);
+        let origins = create_endpoints("abc");
+        let new_record = judge_reports(&record, &origins, &reports).new_record;
+        assert_eq!(new_record.unwrap().checkpoint, reports[1].1.checkpoint);
+        assert_eq!(
+            judge_reports(&record, &origins, &reports[..1]).new_record,
+            None
+        );
     }
 
     #[test]
