@@ -9,10 +9,12 @@ Got: curl exits with 35 or 52 at once. The known issue H1 covers only a first re
 
 import collections
 import os
+import re
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -29,7 +31,7 @@ def test_sole_origin_restart_drops_prompt_clients():
         url, stop_signal = f"https://localhost:{cluster.edges[0]['port']}/hello.txt", threading.Event()
         command = [
             "curl",
-            "-4sf",
+            "-4sSf",
             "--noproxy",
             "*",
             "--retry",
@@ -56,6 +58,10 @@ def test_sole_origin_restart_drops_prompt_clients():
         finally:
             stop_signal.set()
         results = [result for client in clients for result in client.result()]
+        log_line(cluster.get_metrics(cluster.edges[0], "closed_connections"))
+        log_line(cluster.get_metrics(cluster.origins[0], "refusals|errors"))
+        for node in cluster.origins + cluster.edges:
+            log_line(*re.findall(r".*(?:WARN|ERROR|panicked).*\n", Path(node["log"]).read_text()))
     exit_codes = collections.Counter(exit_code for exit_code, _ in results)
     log_line(
         "longest failed run in seconds:", max((duration for exit_code, duration in results if exit_code), default=0)

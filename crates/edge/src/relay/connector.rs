@@ -212,7 +212,7 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
                 gauge.dec();
                 *target.report.lock() = None;
                 let Some(error) = error else {
-                    return target.worker.retire_links();
+                    break;
                 };
                 if start_time.elapsed() > STABLE_LINK_AGE {
                     retry_delays = RETRY_DELAYS.build();
@@ -227,6 +227,7 @@ async fn maintain_link(target: LinkTarget, mut is_assigned: watch::Receiver<bool
         }
         sleep(retry_delays.next().unwrap_or_default()).await;
     }
+    target.worker.retire_links(target.report);
 }
 
 /// Replaces the link whenever it needs that and the origin accepts another. Returns why the last one
@@ -268,8 +269,6 @@ async fn run_link(
             (stream, new_key) = reconnect => {
                 public_key = new_key;
                 tracing::info!(%origin, "replacing a relay link");
-                drop(state);
-                worker.retire_links();
                 state = worker.add_link(stream, report.clone(), profile.clone());
             }
         }

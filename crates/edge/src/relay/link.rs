@@ -157,14 +157,6 @@ impl Link {
     pub fn get_health(&self) -> LinkHealth {
         match self.is_accepting {
             None => LinkHealth::Unavailable,
-            // The replaced process of a sole origin takes connections until the new link is usable.
-            Some(_)
-                if self.is_retired
-                    && self.has_successor
-                    && self.liveness == Liveness::Responsive =>
-            {
-                LinkHealth::Unresponsive
-            }
             Some(_) if self.is_disposable() => LinkHealth::Unavailable,
             Some(_) if self.liveness > Liveness::Responsive => LinkHealth::Unresponsive,
             Some(false) => LinkHealth::NotAccepting,

@@ -66,7 +66,8 @@ pub(super) enum LinkState {
     Closed(io::Error),
 }
 
-/// A link's [`Engine::get_link_report`], which its worker keeps up to date.
+/// A link's [`Engine::get_link_report`], which its worker keeps up to date. A link and its replacements
+/// share one.
 pub(super) type SharedReport = Arc<Mutex<Option<OriginReport>>>;
 
 enum Message {
@@ -74,7 +75,7 @@ enum Message {
     StartAccepting(Box<Acceptor>),
     StopAccepting,
     Link(Box<LinkSocket>),
-    RetireLinks,
+    RetireLinks(SharedReport),
     Wake(usize),
     Drain,
     CloseBlockedClients(Arc<BlockList>),
@@ -84,6 +85,8 @@ struct LinkSocket {
     stream: RelayStream,
     input: BytesMut,
     needs_replacement: bool,
+    /// A later link has the same `report`, or the origin is no longer assigned.
+    is_replaced: bool,
     state: watch::Sender<LinkState>,
     report: SharedReport,
     origin: OriginProfile,
@@ -137,7 +140,8 @@ impl WorkerHandle {
         self.send(Message::StopAccepting);
     }
 
-    /// Uses `stream` until it fails or is retired.
+    /// Uses `stream` until it fails or is retired. Earlier links with the same `report` take
+    /// connections until the origin's status has arrived on `stream`, and are then retired.
     pub fn add_link(
         &self,
         stream: RelayStream,
@@ -149,6 +153,7 @@ impl WorkerHandle {
             stream,
             input: BytesMut::new(),
             needs_replacement: false,
+            is_replaced: false,
             state,
             report,
             origin,
@@ -156,9 +161,9 @@ impl WorkerHandle {
         receiver
     }
 
-    /// Closes the links whose state receivers have been dropped, once their responses have ended.
-    pub fn retire_links(&self) {
-        self.send(Message::RetireLinks);
+    /// Closes the links that have `report`, once their responses have ended.
+    pub fn retire_links(&self, report: SharedReport) {
+        self.send(Message::RetireLinks(report));
     }
 
     pub fn is_accepting(&self) -> bool {
@@ -336,8 +341,7 @@ impl<Source: ContentSource> Worker<Source> {
         handle.health.store(health as u8, Relaxed);
         let has_report_change = self.engine.take_report_change();
         for (&link_index, link) in &mut self.links {
-            // A retired link's successor has taken over its report.
-            if has_report_change && !link.state.is_closed() {
+            if has_report_change && !link.is_replaced {
                 *link.report.lock() = self.engine.get_link_report(link_index);
             }
             let needs_replacement = self.engine.needs_replacement(link_index);
@@ -381,13 +385,12 @@ impl<Source: ContentSource> Worker<Source> {
                 let waker = Arc::new(ClientWaker { handle, index });
                 self.engine.add_client(client, address, waker.into(), now);
             }
-            Message::RetireLinks => {
-                for (&link_index, _) in self.links.iter().filter(|(_, link)| link.state.is_closed())
-                {
-                    self.engine.retire_link(link_index);
-                }
+            Message::RetireLinks(report) => {
+                self.mark_replaced_links(&report);
+                self.retire_replaced_links(&report);
             }
             Message::Link(link) => {
+                self.mark_replaced_links(&link.report);
                 let link_index = self.engine.add_link(now);
                 self.engine.set_origin(link_index, link.origin.clone());
                 let result = self.handle.registry.register_urgent(
@@ -404,27 +407,47 @@ impl<Source: ContentSource> Worker<Source> {
         }
     }
 
+    fn mark_replaced_links(&mut self, report: &SharedReport) {
+        for link in self.links.values_mut() {
+            link.is_replaced |= Arc::ptr_eq(&link.report, report);
+        }
+    }
+
+    fn retire_replaced_links(&mut self, report: &SharedReport) {
+        for (&link_index, link) in &self.links {
+            if link.is_replaced && Arc::ptr_eq(&link.report, report) {
+                self.engine.retire_link(link_index);
+            }
+        }
+    }
+
     fn read_link(&mut self, link_index: usize, is_hung_up: bool, now: Instant) {
         let Some(link) = self.links.get_mut(&link_index) else {
             return;
         };
+        let had_status = self.engine.has_link_status(link_index);
         let error = loop {
             let old_length = link.input.len();
             let result = link.stream.receive(&mut self.link_buffer, &mut link.input);
             if link.input.len() > old_length {
                 let mut input = &link.input[..];
                 if let Err(error) = self.engine.handle_link_input(link_index, &mut input, now) {
-                    break io::Error::other(error);
+                    break Some(io::Error::other(error));
                 }
                 link.input.advance(link.input.len() - input.len());
             }
             match result {
-                Ok(false) if !is_hung_up => return,
+                Ok(false) if !is_hung_up => break None,
                 Ok(_) => {}
-                Err(error) => break error,
+                Err(error) => break Some(error),
             }
         };
-        self.close_link(link_index, error, now);
+        if let Some(error) = error {
+            self.close_link(link_index, error, now);
+        } else if !had_status && !link.is_replaced && self.engine.has_link_status(link_index) {
+            let report = link.report.clone();
+            self.retire_replaced_links(&report);
+        }
     }
 
     fn write_links(&mut self, now: Instant) {

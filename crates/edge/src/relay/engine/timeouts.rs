@@ -31,6 +31,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         link.liveness >= Liveness::Silent || link.has_successor
     }
 
+    /// Whether the origin's first `Status` has arrived, before which a link takes no connections.
+    pub fn has_link_status(&self, link_index: usize) -> bool {
+        self.links[link_index].has_status()
+    }
+
     /// Keeps a link that has been replaced until its connections have ended.
     pub fn retire_link(&mut self, link_index: usize) {
         self.links[link_index].retire();
@@ -90,11 +95,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             self.release_descriptors(now);
         }
         self.links.iter().find_map(|(link_index, link)| {
-            let is_unused = link.is_disposable()
-                && !link.has_connections
-                && !link.has_deliverable_output()
-                && (link.get_health() == LinkHealth::Unavailable
-                    || self.links.iter().all(|(_, other)| other.has_status()));
+            let is_unused =
+                link.is_disposable() && !link.has_connections && !link.has_deliverable_output();
             (is_unused || link.liveness == Liveness::Expired).then_some(link_index)
         })
     }
