@@ -66,7 +66,7 @@ Two runs before release 0.5.0 shared the machine with benchmarks of a higher pri
 | Case | Failure | Finding |
 |---|---|---|
 | `B1 --long` | A kept-alive connection was closed | The case's client now repeats the request. Under starvation, origins can still exceed its limit of copies |
-| `B6` | 493 downloads got `tag_work` | 26237184 fails alike under load; both builds pass with CPU priority |
+| `B6` | 493 downloads got `tag_work` | [The burst was refused before any rate was known](bugs/b1063-burst-refused-by-assumed-rates.md) |
 | `X16 --origins 3` | The replaced process had exited early | [The download moved before the takedown](bugs/t1061-downloads-move-before-the-takedown.md) |
 | `H121 2048` | apt had five of ten packages at the timeout | [The test's link was too slow](bugs/t1062-slow-link-loses-its-late-wake-ups.md) |
 

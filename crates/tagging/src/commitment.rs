@@ -76,6 +76,11 @@ impl Commitment {
         self.short_cost * 4 >= self.measured_cost + self.unmeasured_cost
     }
 
+    /// Whether the rates of most downloads are still unknown.
+    pub fn is_mostly_unmeasured(&self) -> bool {
+        self.unmeasured_cost > self.measured_cost
+    }
+
     /// Returns 1 if every download has tags for [`DEEP_RESERVE_SECONDS`], and 0 if none has any.
     pub fn get_reserve_fraction(&self) -> f64 {
         self.queued_length as f64

@@ -12,7 +12,6 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster
-from regressions.support.processes import raise_cpu_priority
 
 CLIENT_COUNT = 1000 if IS_CONTROL else 5000
 
@@ -30,8 +29,6 @@ def test_idle_origin_refuses_burst():
         require_condition(
             cluster.run_command("publish", cluster.directory / "corpus").returncode == 0, "the publish failed"
         )
-        # An origin that other programs starve has no spare capacity, and is right to refuse.
-        raise_cpu_priority([os.getpid(), *cluster.list_pids(origin), *cluster.list_pids(edge)])
         start_ticks = cluster.get_usage(origin)["cpu_ticks"]
         subprocess.run(
             [

@@ -122,6 +122,10 @@ impl LinkCommitment {
         self.origin.0.lock().total.has_many_short_downloads()
     }
 
+    pub fn is_mostly_unmeasured(&self) -> bool {
+        self.origin.0.lock().total.is_mostly_unmeasured()
+    }
+
     /// Refuses a new download that would slow the admitted ones. Only their reserves bridge a passing
     /// loss of capacity, so the limit rises with them from the lowest capacity to the highest.
     pub fn check_download(&self, source: Source) -> Result<(), Refusal> {

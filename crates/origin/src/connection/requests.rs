@@ -36,6 +36,11 @@ const MAX_RESPONSES_PER_BARRIER: usize = 32;
 /// After this time, a manifest is sent although its lease is not saved. Clients wait for 8 s.
 const LEASE_SAVE_TIMEOUT: Duration = Duration::from_secs(7);
 
+/// How long a download waits for the rates of a burst. A slow client's is known after 1.1 to 2.6 s.
+const RATE_MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Tags that are later than this show an overload, whatever the clients' rates are.
+const MAX_BURST_LATENESS: Duration = Duration::from_secs(1);
+
 /// Unless its response has started, a request stays in the input.
 enum StartResult {
     Started { request_length: usize },
@@ -379,10 +384,12 @@ impl Established {
             .is_some_and(|token| context.environment.evidence.is_probe_token(token));
         // A lookup has already waited for the bucket, and no repair is on its way.
         let is_final = refusal == Refusal::BlobUnavailable && context.environment.store.is_cache();
-        if !is_probe
-            && !is_final
-            && !context.has_elapsed(deferred_since, get_deferral_timeout(refusal))
-        {
+        let is_charged = refusal == Refusal::TagWork && body_length > LONG_DOWNLOAD_LENGTH;
+        let timeout = match is_charged && is_demand_assumed(context) {
+            true => RATE_MEASUREMENT_TIMEOUT,
+            false => get_deferral_timeout(refusal),
+        };
+        if !is_probe && !is_final && !context.has_elapsed(deferred_since, timeout) {
             return StartResult::Waiting(Phase::Deferred);
         }
         // Refusing the client's next connection takes a twentieth of the bytes of a 503.
@@ -393,7 +400,6 @@ impl Established {
             .peer
             .controller
             .is_over_limit(Queue::Uplink, Stage::LaterRequest);
-        let is_charged = refusal == Refusal::TagWork && body_length > LONG_DOWNLOAD_LENGTH;
         let added_seconds = is_charged.then(|| self.client.charge_refusal(context.now));
         let response = refuse(refusal, added_seconds.unwrap_or(0), context);
         self.start_response(&request, response, None, context);
@@ -758,6 +764,15 @@ fn add_digest(response: &mut Response, context: &Context) -> Result<(), Refusal>
         response.add_field("Digest", &[b"SHA-256=", hash.as_bytes()]);
     }
     Ok(())
+}
+
+/// Whether the origin may only seem full, because a burst of downloads counts with an assumed rate.
+fn is_demand_assumed(context: &Context) -> bool {
+    let Context {
+        peer, environment, ..
+    } = context;
+    peer.commitment.is_mostly_unmeasured()
+        && environment.handle.get_lateness(peer.tag_link, Source::Disk) < MAX_BURST_LATENESS
 }
 
 /// Returns how long a request waits for the cause of `refusal` to end. Overload is refused at once.
