@@ -3,6 +3,7 @@
 use std::{
     io,
     os::fd::{AsFd, AsRawFd},
+    time::Duration,
 };
 
 #[allow(unsafe_code)]
@@ -28,6 +29,13 @@ pub fn get_unacknowledged_length(socket: impl AsFd) -> io::Result<u32> {
         0 => Ok(length as u32),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// Returns the shortest round trip that the kernel has measured recently.
+pub fn get_min_round_trip(socket: impl AsFd) -> io::Result<Duration> {
+    Ok(Duration::from_micros(
+        get_tcp_info(socket)?.tcpi_min_rtt.into(),
+    ))
 }
 
 #[allow(unsafe_code)]

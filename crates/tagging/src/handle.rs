@@ -3,7 +3,6 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, LazyLock},
-    task::Waker,
     time::{Duration, Instant},
 };
 
@@ -20,7 +19,7 @@ use splitkey_store::{BlobPin, BlobRef};
 use super::{
     CHUNK_SIZE, Capacity, Commitment, ContentError, DescriptorTable, DescriptorUse, ReservePermit,
     ResponseSummary, Source, Tagging,
-    mailbox::{Mailbox, Message, StreamEvent},
+    mailbox::{Mailbox, Message, StreamEvent, Wakers},
     read_queue::ReadQueue,
     scheduler::Lateness,
     stream::{Context, Fragment, Output, SequenceSource, Stream},
@@ -118,6 +117,8 @@ pub struct TagHandle {
     /// The links with ready streams, which take turns so that no edge can delay the others.
     ready_links: VecDeque<LinkId>,
     needs_messages: bool,
+    /// A stream has begun to wait for a load since [`Self::take_backlog_hint`].
+    has_new_load: bool,
     waste_reporter: WasteReporter,
     /// The current batch, kept between calls for its capacity.
     fragments: Vec<Fragment>,
@@ -126,15 +127,16 @@ pub struct TagHandle {
 }
 
 impl TagHandle {
-    pub(super) fn new(tagging: Tagging, waker: Waker) -> Self {
+    pub(super) fn new(tagging: Tagging, wakers: Wakers) -> Self {
         LazyLock::force(&TAGGED_BYTES);
         Self {
             tagging,
-            mailbox: Arc::new(Mailbox::new(waker)),
+            mailbox: Arc::new(Mailbox::new(wakers)),
             read_queue: ReadQueue::default(),
             links: SlotMap::with_key(),
             ready_links: VecDeque::new(),
             needs_messages: false,
+            has_new_load: false,
             waste_reporter: WasteReporter::default(),
             fragments: Vec::new(),
             reservations: Vec::new(),
@@ -236,6 +238,11 @@ impl TagHandle {
             }
         }
         backlogs
+    }
+
+    /// Returns false only if no link has a queued stream that it lacked at the last call.
+    pub fn take_backlog_hint(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_load) || !self.ready_links.is_empty()
     }
 
     pub fn open_stream(&mut self, tagger: RecordTagger, link_id: LinkId, token: u64) -> StreamId {
@@ -447,7 +454,7 @@ impl TagHandle {
     }
 
     /// Emits background results and one batch of inline work. Call it after each round of input and
-    /// after each wake-up. Returns true if more work is ready.
+    /// after each wake-up, and then [`Tagging::wake_threads`]. Returns true if more work is ready.
     pub fn run(&mut self, now: Instant, sink: &mut impl TagSink) -> bool {
         let mut tagged_length = 0;
         if std::mem::take(&mut self.needs_messages) || self.mailbox.is_notified() {
@@ -553,6 +560,7 @@ impl TagHandle {
                 idle_tokens.push(stream.token);
             } else if stream.is_loading() {
                 self.links[link_id].loading_streams.insert(id.key);
+                self.has_new_load = true;
             } else if batch_length >= turn_end {
                 self.mark_ready(id);
             }

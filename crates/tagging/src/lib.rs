@@ -29,7 +29,6 @@ use std::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering},
     },
-    task::Waker,
     thread,
     time::{Duration, Instant},
 };
@@ -57,6 +56,7 @@ pub use descriptor::{
     UpdateReply,
 };
 pub use handle::{AttachedStream, Backlog, LinkId, StreamId, TagHandle, TagSink};
+pub use mailbox::Wakers;
 pub use splitkey_store::ReadError as ContentError;
 
 /// The longest blob range that a worker tags itself, without waiting for the scheduler.
@@ -152,6 +152,8 @@ struct TaggingState {
     /// Indexed by [`Source`]: of the memory queue's tasks, and of all tasks.
     capacity_meters: Mutex<[CapacityMeter; 2]>,
     bulk_task_ready: PerQueue<Condvar>,
+    /// The queues for which [`Tagging::wake_threads`] must wake a thread.
+    needs_threads: PerQueue<AtomicBool>,
     /// `None` ends one loader thread.
     read_sender: Sender<Option<ReadTask>>,
     read_receiver: Receiver<Option<ReadTask>>,
@@ -186,6 +188,7 @@ impl Tagging {
             scheduler: Mutex::default(),
             capacity_meters: Mutex::new([1; 2].map(CapacityMeter::new)),
             bulk_task_ready: PerQueue::default(),
+            needs_threads: PerQueue::default(),
             read_sender,
             read_receiver,
             is_stopped: AtomicBool::new(false),
@@ -224,9 +227,20 @@ impl Tagging {
         &self.shared.cache
     }
 
-    /// Creates a worker's handle. `waker` asks the worker to call [`TagHandle::run`].
-    pub fn create_handle(&self, waker: Waker) -> TagHandle {
-        TagHandle::new(self.clone(), waker)
+    /// Creates a worker's handle.
+    pub fn create_handle(&self, wakers: impl Into<Wakers>) -> TagHandle {
+        TagHandle::new(self.clone(), wakers.into())
+    }
+
+    /// Wakes threads for the long ranges that handles have scheduled. A worker must call it before it
+    /// sleeps. Downloads of one blob that were scheduled since the last call share their first tasks.
+    pub fn wake_threads(&self) {
+        let needs_threads = self.shared.needs_threads.iter();
+        for (is_needed, task_ready) in needs_threads.zip(&self.shared.bulk_task_ready) {
+            if is_needed.load(Ordering::Relaxed) && is_needed.swap(false, Ordering::AcqRel) {
+                task_ready.notify_one();
+            }
+        }
     }
 
     /// Runs at most one load and one task of each queue on the calling thread. Returns false if there was none.
@@ -307,15 +321,13 @@ impl TaggingState {
         index.map(|index| thread_ids.swap_remove(index)).is_some()
     }
 
-    /// Applies `update` to the scheduler and wakes a thread for each queue that has work.
+    /// Applies `update` to the scheduler. [`Tagging::wake_threads`] must follow.
     fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler) -> T) -> T {
         let mut scheduler = self.scheduler.lock();
         let result = update(&mut scheduler);
-        let has_work = Queue::ALL.map(|queue| scheduler.has_work(queue));
-        drop(scheduler);
-        for (task_ready, has_work) in self.bulk_task_ready.iter().zip(has_work) {
-            if has_work {
-                task_ready.notify_one();
+        for queue in Queue::ALL {
+            if scheduler.has_work(queue) {
+                self.needs_threads[queue as usize].store(true, Ordering::Release);
             }
         }
         result

@@ -38,24 +38,44 @@ pub(super) struct TaggedRange {
     pub tags: Vec<u8>,
 }
 
+/// Both ask a worker to call [`super::TagHandle::run`].
+pub struct Wakers {
+    /// For loads and failures.
+    pub urgent: Waker,
+    /// For the tags of long ranges, which may wait for a fraction of the round trip to their edge.
+    pub bulk: Waker,
+}
+
+impl From<Waker> for Wakers {
+    fn from(waker: Waker) -> Self {
+        Self {
+            urgent: waker.clone(),
+            bulk: waker,
+        }
+    }
+}
+
 pub(super) struct Mailbox {
     messages: Mutex<Vec<Message>>,
     is_notified: AtomicBool,
-    waker: Waker,
+    wakers: Wakers,
 }
 
 impl Mailbox {
-    pub fn new(waker: Waker) -> Self {
+    pub fn new(wakers: Wakers) -> Self {
         Self {
             messages: Mutex::default(),
             is_notified: AtomicBool::new(false),
-            waker,
+            wakers,
         }
     }
 
     pub fn send_urgent(&self, message: Message) {
-        self.messages.lock().push(message);
-        self.wake_worker();
+        let mut messages = self.messages.lock();
+        messages.push(message);
+        self.is_notified.store(true, Ordering::Release);
+        drop(messages);
+        self.wakers.urgent.wake_by_ref();
     }
 
     pub fn wake_worker(&self) {
@@ -63,7 +83,7 @@ impl Mailbox {
         let should_wake = !messages.is_empty() && !self.is_notified.swap(true, Ordering::AcqRel);
         drop(messages);
         if should_wake {
-            self.waker.wake_by_ref();
+            self.wakers.bulk.wake_by_ref();
         }
     }
 

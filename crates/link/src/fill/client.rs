@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     ClientStream, Credentials, Endpoint, Protocol, Role, rpc::Error, task_queue::spawn_task,
-    tcp_option::get_tcp_info,
+    tcp_option::get_min_round_trip,
 };
 
 /// Takes small frames in one read. The rest of a longer payload is read in place.
@@ -217,7 +217,7 @@ impl Connection {
         // The server sends nothing between its Finished and its first response.
         let (socket, session) = stream.into_inner();
         let cipher = FrameCipher::from_session(&session)?;
-        let round_trip = Duration::from_micros(get_tcp_info(&socket)?.tcpi_min_rtt.into());
+        let round_trip = get_min_round_trip(&socket)?;
         let (reader, writer) = tokio::io::split(socket);
         tokio::select! {
             biased;

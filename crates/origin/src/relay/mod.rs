@@ -122,7 +122,15 @@ pub(crate) fn start(
     // The first worker has all shards, so it starts only if the others have.
     for (index, (poller, arrivals)) in pollers.into_iter().zip(receivers).enumerate().rev() {
         let (pool, catalog, load_config) = (pool.clone(), catalog.clone(), load_config.clone());
-        let worker = Worker::new(index, pool, arrivals, poller, catalog, input_interval);
+        let worker = Worker::new(
+            index,
+            pool,
+            arrivals,
+            poller,
+            catalog,
+            dependencies.tagging.clone(),
+            input_interval,
+        );
         std::thread::Builder::new()
             .name("origin-relay".into())
             .spawn(move || splitkey_allocator::run_with_thread_cache(|| worker.run(load_config)))?;

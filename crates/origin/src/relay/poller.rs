@@ -21,6 +21,8 @@ pub(super) struct WorkerWaker {
     event: OwnedFd,
     is_notified: AtomicBool,
     is_asleep: AtomicBool,
+    /// The sleep ends within a fraction of the round trip to the worker's edges.
+    is_pausing: AtomicBool,
 }
 
 impl WorkerWaker {
@@ -30,7 +32,7 @@ impl WorkerWaker {
     }
 
     fn interrupt_sleep(&self) {
-        if self.is_asleep.swap(false, SeqCst) {
+        if self.is_asleep.load(SeqCst) && self.is_asleep.swap(false, SeqCst) {
             rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("the eventfd is open");
         }
     }
@@ -63,6 +65,12 @@ impl ShardWaker {
         self.worker_index.store(worker_index, SeqCst);
     }
 
+    /// Returns the worker to wake.
+    fn notify(&self) -> &WorkerWaker {
+        self.is_notified.store(true, SeqCst);
+        &self.workers[self.worker_index.load(SeqCst)]
+    }
+
     pub fn is_notified(&self) -> bool {
         self.is_notified.load(SeqCst)
     }
@@ -74,8 +82,18 @@ impl ShardWaker {
 
 impl Wake for ShardWaker {
     fn wake(self: Arc<Self>) {
-        if !self.is_notified.swap(true, SeqCst) {
-            self.workers[self.worker_index.load(SeqCst)].interrupt_sleep();
+        self.notify().interrupt_sleep();
+    }
+}
+
+/// Like a [`ShardWaker`], but lets the worker finish a pause.
+pub(super) struct DeferredWaker(pub Arc<ShardWaker>);
+
+impl Wake for DeferredWaker {
+    fn wake(self: Arc<Self>) {
+        let worker = self.0.notify();
+        if !worker.is_pausing.load(SeqCst) {
+            worker.interrupt_sleep();
         }
     }
 }
@@ -99,6 +117,7 @@ impl Poller {
             event,
             is_notified: AtomicBool::new(false),
             is_asleep: AtomicBool::new(false),
+            is_pausing: AtomicBool::new(false),
         });
         Ok(Self { links, waker })
     }
@@ -113,15 +132,18 @@ impl Poller {
 
     /// Waits for the links' `events`, the waker, the readability of `replies` or `timeout`, unless
     /// `has_notified_shard`.
-    /// The links are ignored until `link_poll_time`, which also ends the wait.
+    /// The links are ignored until `link_poll_time`, which also ends the wait. With `is_pause`, a
+    /// [`DeferredWaker`] waits for that time too.
     pub fn wait(
         &mut self,
         events: &mut mio::Events,
         replies: Option<BorrowedFd>,
         link_poll_time: Option<Instant>,
+        is_pause: bool,
         mut timeout: Duration,
         has_notified_shard: impl FnOnce() -> bool,
     ) {
+        (self.waker.is_pausing).store(is_pause && link_poll_time.is_some(), SeqCst);
         self.waker.is_asleep.store(!timeout.is_zero(), SeqCst);
         if self.waker.is_notified.load(SeqCst) || has_notified_shard() {
             timeout = Duration::ZERO;
@@ -133,6 +155,7 @@ impl Poller {
             }
             _ => {}
         }
+        self.waker.is_pausing.store(false, SeqCst);
         self.waker.is_asleep.store(false, SeqCst);
         self.waker.is_notified.swap(false, SeqCst);
     }
@@ -174,4 +197,33 @@ fn wait_until_readable(
         rustix::event::poll(&mut entries, Some(&timeout))?;
     }
     Ok(!entries[0].revents().is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn only_a_deferred_waker_lets_a_pause_continue() {
+        for (is_deferred, is_pausing) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let worker = Poller::create().unwrap().get_waker();
+            let shard = ShardWaker::new([worker.clone()].into());
+            worker.is_pausing.store(is_pausing, SeqCst);
+            worker.is_asleep.store(true, SeqCst);
+            let deferred = Waker::from(Arc::new(DeferredWaker(shard.clone())));
+            if is_pausing || is_deferred {
+                deferred.wake();
+            }
+            if !is_deferred {
+                shard.clone().wake();
+            }
+            assert!(shard.is_notified());
+            let is_interrupted = rustix::io::read(&worker.event, &mut [0; 8]).is_ok();
+            assert_eq!(is_interrupted, !(is_deferred && is_pausing));
+        }
+    }
 }

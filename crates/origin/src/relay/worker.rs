@@ -9,6 +9,7 @@ use std::{
 
 use splitkey_catalog::{BarrierHandle, BarrierSchedule, Catalog, batch_lookups};
 use splitkey_link::frame::OriginLoad;
+use splitkey_tagging::Tagging;
 
 use super::{
     Engine,
@@ -27,6 +28,9 @@ const MAX_INPUT_DELAY: Duration = Duration::from_millis(4);
 /// begins before they are decrypted, so that its round trip overlaps with that work.
 const MIN_EARLY_BARRIER_BATCH_SIZE: usize = 8;
 
+/// The longest that a busy worker leaves the tagging threads asleep.
+const MAX_TAG_WAKE_DELAY: Duration = Duration::from_millis(4);
+
 /// The timeout of a worker without shards.
 const MAX_SLEEP_DURATION: Duration = Duration::from_hours(1);
 
@@ -43,6 +47,9 @@ pub(super) struct Worker {
     active_worker_count: usize,
     catalog: Catalog,
     barrier_handle: BarrierHandle,
+    tagging: Tagging,
+    /// The start of the first turn since the tagging threads were last woken.
+    busy_since: Option<Instant>,
     poller: Poller,
     moderation: Moderation,
     utilization: UtilizationSampler,
@@ -59,6 +66,7 @@ impl Worker {
         arrivals: mpsc::Receiver<Box<Shard>>,
         poller: Poller,
         catalog: Catalog,
+        tagging: Tagging,
         input_interval: Duration,
     ) -> Self {
         let now = Instant::now();
@@ -71,6 +79,8 @@ impl Worker {
             pool,
             barrier_handle: BarrierHandle::new(catalog.clone(), poller.get_waker().into()),
             catalog,
+            tagging,
+            busy_since: None,
             poller,
             moderation: Moderation::new(input_interval, now),
             utilization: UtilizationSampler::new(now),
@@ -103,6 +113,7 @@ impl Worker {
                 (self.shards.iter_mut().flatten()).map(|shard| &mut shard.engine),
             );
             let turn_time = batch_lookups(|| self.finish_turns(system_time, now));
+            self.wake_tag_threads(turn_time, now);
             self.wait_for_events(&mut events, schedule, turn_time);
         }
     }
@@ -132,15 +143,16 @@ impl Worker {
     /// Reads and decodes the input of all shards that are due, and submits their requests to one round.
     fn read_input(&mut self, system_time: SystemTime, now: Instant) {
         let unix_time = (system_time.duration_since(SystemTime::UNIX_EPOCH)).unwrap_or_default();
-        let (mut has_read, mut input_count, mut batch_size) = (false, 0, 0);
+        let (mut round_trip, mut input_count, mut batch_size) = (None, 0, 0);
         self.due_shards.clear();
         for shard in (self.shards.iter_mut().flatten()).filter(|shard| shard.is_due(now)) {
             self.due_shards.push(shard.index);
             shard.engine.read_time = self.moderation.describe_read(unix_time);
             shard.engine.set_load(self.load);
-            has_read |= shard.read_links(&mut self.ciphertext, now);
+            let shard_round_trip = shard.read_links(&mut self.ciphertext, now);
+            round_trip = round_trip.into_iter().chain(shard_round_trip).min();
         }
-        let is_early = has_read && self.last_batch_size >= MIN_EARLY_BARRIER_BATCH_SIZE;
+        let is_early = round_trip.is_some() && self.last_batch_size >= MIN_EARLY_BARRIER_BATCH_SIZE;
         if is_early {
             for index in &self.due_shards {
                 let shard = self.shards[*index].as_mut().expect("the shard is due");
@@ -157,9 +169,14 @@ impl Worker {
         if batch_size > 0 || is_early {
             self.last_batch_size = batch_size;
         }
-        if has_read {
-            self.moderation
-                .record_read(input_count, self.active_worker_count, unix_time, now);
+        if let Some(round_trip) = round_trip {
+            self.moderation.record_read(
+                input_count,
+                round_trip,
+                self.active_worker_count,
+                unix_time,
+                now,
+            );
         }
     }
 
@@ -181,6 +198,15 @@ impl Worker {
         turn_time
     }
 
+    /// Waits while the next turn is due at once, since that may schedule more downloads of the same blob.
+    fn wake_tag_threads(&mut self, turn_time: Instant, now: Instant) {
+        let busy_since = *self.busy_since.get_or_insert(now);
+        if turn_time > now || now >= busy_since + MAX_TAG_WAKE_DELAY {
+            self.tagging.wake_threads();
+            self.busy_since = None;
+        }
+    }
+
     fn wait_for_events(
         &mut self,
         events: &mut mio::Events,
@@ -197,7 +223,8 @@ impl Worker {
         let replies = schedule.awaits_replies.then(|| self.barrier_handle.as_fd());
         let has_work =
             || (self.shards.iter().flatten()).any(|shard| shard.notification.is_notified());
-        (self.poller).wait(events, replies, link_poll_time, timeout, has_work);
+        let is_pause = self.moderation.is_pausing();
+        (self.poller).wait(events, replies, link_poll_time, is_pause, timeout, has_work);
         if !timeout.is_zero() {
             self.utilization.record_idle_time(now.elapsed());
         }

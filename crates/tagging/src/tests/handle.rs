@@ -195,7 +195,7 @@ impl Wake for ChannelWaker {
 fn run_random_worker(tagging: &Tagging, fixture: &Fixture, seed: u64) {
     let mut generator = StdRng::seed_from_u64(seed);
     let (sender, wake_ups) = mpsc::sync_channel(1);
-    let mut handle = tagging.create_handle(Arc::new(ChannelWaker(sender)).into());
+    let mut handle = tagging.create_handle(Waker::from(Arc::new(ChannelWaker(sender))));
     let links = ["edge-0", "edge-1"].map(|name| handle.open_link(name));
     let mut checker = Checker::new(fixture);
     let mut tokens = seed * 1000..seed * 1000 + 40;
@@ -231,6 +231,7 @@ fn run_random_worker(tagging: &Tagging, fixture: &Fixture, seed: u64) {
             !is_closed
         });
         if !has_work {
+            tagging.wake_threads();
             wake_ups
                 .recv_timeout(Duration::from_secs(60))
                 .expect("lost wake-up");
@@ -519,4 +520,54 @@ fn queued_loads_of_closed_streams_are_dropped() {
         assert_eq!(loads.count(), expected_count);
         handle.run(now, &mut checker);
     }
+}
+
+#[test]
+fn backlog_hint_reports_each_ready_or_loading_stream() {
+    let fixture = Fixture::new(&[1000]);
+    let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
+    let (mut handle, now) = (tagging.create_handle(Waker::noop().clone()), Instant::now());
+    let (mut checker, link) = (Checker::new(&fixture), handle.open_link("edge"));
+    checker.open_client(&mut handle, link, 0);
+    assert!(!handle.take_backlog_hint());
+    checker.push_range(&mut handle, 0, fixture.get_first_blob(), 0, 1000);
+    assert!(handle.take_backlog_hint());
+    while handle.run(now, &mut checker) {}
+    assert_eq!(handle.estimate_backlogs()[link].stream_count, 1);
+    assert!(handle.take_backlog_hint());
+    assert!(tagging.run_background_work(now));
+    while handle.run(now, &mut checker) {}
+    assert!(!handle.take_backlog_hint());
+}
+
+#[test]
+fn load_uses_the_urgent_waker_while_a_bulk_wake_up_is_pending() {
+    let fixture = Fixture::new(&[12 * MIB, 1000]);
+    let tagging = Tagging::new(&TaggingConfig::default(), fixture.store.clone());
+    let [(urgent, urgent_wake_ups), (bulk, bulk_wake_ups)] = [(); 2].map(|()| {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        (Waker::from(Arc::new(ChannelWaker(sender))), receiver)
+    });
+    let (mut handle, now) = (
+        tagging.create_handle(crate::Wakers { urgent, bulk }),
+        Instant::now(),
+    );
+    let (mut checker, link) = (Checker::new(&fixture), handle.open_link("edge"));
+    let find_blob = |size| *(fixture.contents.keys().find(|blob| blob.size == size)).unwrap();
+    checker.open_client(&mut handle, link, 0);
+    checker.push_range(&mut handle, 0, find_blob(12 * MIB), 0, 12 * MIB);
+    while handle.run(now, &mut checker) {}
+    tagging.run_background_work(now);
+    urgent_wake_ups.try_recv().unwrap();
+    while handle.run(now, &mut checker) {}
+    while tagging.run_background_work(now) {}
+    assert!(bulk_wake_ups.try_recv().is_ok() && urgent_wake_ups.try_recv().is_err());
+    // A read for a passthrough body does not run the handle, so the bulk wake-up is still pending.
+    assert!(
+        handle
+            .read_content(1, &fixture.store.pin(find_blob(1000)), 0)
+            .is_none()
+    );
+    tagging.run_background_work(now);
+    assert!(urgent_wake_ups.try_recv().is_ok());
 }

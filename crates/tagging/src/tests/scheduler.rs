@@ -92,7 +92,7 @@ impl Simulation {
             };
             let remaining = start..chunk_count * CHUNK_SIZE;
             let recipient = Arc::new(Recipient {
-                mailbox: Arc::new(Mailbox::new(Waker::noop().clone())),
+                mailbox: Arc::new(Mailbox::new(Waker::noop().clone().into())),
                 stream_id: StreamId::default(),
                 urgent_offset: 0.into(),
             });

@@ -7,7 +7,6 @@ mod input;
 use std::{
     mem,
     sync::Arc,
-    task::Waker,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -20,7 +19,7 @@ use splitkey_link::{
     frame::{ConnectionId, LINK_ID, OriginFrame, OriginLoad, ReadTime, SUCCESSOR_PONG},
 };
 use splitkey_network::BlockList;
-use splitkey_tagging::Source;
+use splitkey_tagging::{Source, Wakers};
 
 use self::idle_ticks::{AnnouncedState, IdleTicks};
 use super::{
@@ -94,6 +93,8 @@ pub struct Engine {
     /// When the previous call of `run` began, if it left turns queued.
     saturated_at: Option<Instant>,
     backlog_sampled_at: Instant,
+    /// The last sample found queued responses.
+    has_tag_delays: bool,
     /// The last sample refuses some work, so an idle worker must wake for the next one.
     is_shedding: bool,
     /// Links that may have new output.
@@ -116,8 +117,12 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// `waker` asks for a call of [`Self::run`].
-    pub fn new(dependencies: &Dependencies, waker: Waker, now: Instant) -> anyhow::Result<Self> {
+    /// `wakers` ask for a call of [`Self::run`].
+    pub fn new(
+        dependencies: &Dependencies,
+        wakers: impl Into<Wakers>,
+        now: Instant,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             environment: Environment {
                 origin_name: dependencies.origin_name.clone(),
@@ -127,7 +132,7 @@ impl Engine {
                 store: dependencies.store.clone(),
                 sent_blobs: dependencies.sent_blobs.clone(),
                 sha256_cache: dependencies.sha256_cache.clone(),
-                handle: dependencies.tagging.create_handle(waker),
+                handle: dependencies.tagging.create_handle(wakers),
                 token_signer: dependencies.token_signer.clone(),
                 log: LogBuffer::new(&dependencies.access_log),
                 client_controls: dependencies.client_controls.clone(),
@@ -165,6 +170,7 @@ impl Engine {
             scheduler: Scheduler::new(),
             saturated_at: None,
             backlog_sampled_at: now,
+            has_tag_delays: false,
             is_shedding: false,
             dirty_links: Vec::new(),
             delayed_connections: Vec::new(),
@@ -517,7 +523,10 @@ impl Engine {
         if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL && !self.idle_ticks.is_idle(now)
         {
             self.backlog_sampled_at = now;
-            self.report_tag_delays();
+            // A sample visits every link, which costs more than a request at light load.
+            if self.environment.handle.take_backlog_hint() || self.has_tag_delays {
+                self.report_tag_delays();
+            }
         }
         has_tag_work || self.scheduler.has_runnable_link()
     }
@@ -535,7 +544,7 @@ impl Engine {
                     duration.as_micros() as u64;
             }
         }
-        self.is_shedding = false;
+        (self.has_tag_delays, self.is_shedding) = (!edge_microseconds.is_empty(), false);
         for (_, link) in &mut self.links {
             let delay = (edge_microseconds.get(&link.get_edge_index())).map_or(0, |own| {
                 count_items_ahead(edge_microseconds.values().copied(), *own)

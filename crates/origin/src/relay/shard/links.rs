@@ -8,7 +8,7 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
-use splitkey_link::{PeerIdentity, RelayStream};
+use splitkey_link::{PeerIdentity, RelayStream, get_min_round_trip};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Shard;
@@ -37,6 +37,8 @@ pub(super) struct Socket {
     /// Counts the link against `MAX_LINKS_PER_EDGE`.
     _permit: OwnedSemaphorePermit,
     read_at: Instant,
+    /// The shortest during its handshake.
+    round_trip: Duration,
     /// The start of a frame.
     partial_input: Vec<u8>,
     is_readable: bool,
@@ -112,6 +114,7 @@ impl Shard {
         stream.limit_backoff(&self.runtime);
         let index = self.engine.add_link(identity, now);
         let socket = Socket {
+            round_trip: get_min_round_trip(&stream).unwrap_or_default(),
             stream,
             _permit: permit,
             read_at: now,
@@ -159,9 +162,9 @@ impl Shard {
         }
     }
 
-    /// Reads the links that have input, and returns whether there were any. [`Self::decode_input`]
+    /// Reads the links that have input, and returns their shortest round trip. [`Self::decode_input`]
     /// must follow. The links of an edge share one quota, so the least recently read link is first.
-    pub fn read_links(&mut self, scratch: &mut [u8], now: Instant) -> bool {
+    pub fn read_links(&mut self, scratch: &mut [u8], now: Instant) -> Option<Duration> {
         self.disconnect_refused_edges();
         self.read_quotas.reset_usage();
         let links = self.active_links.iter();
@@ -169,17 +172,23 @@ impl Shard {
             .extend(links.map(|index| (self.sockets[index].read_at, *index)));
         self.read_order
             .sort_unstable_by(|left, right| right.cmp(left));
-        let mut has_read = false;
+        let mut round_trip = None;
         while let Some((_, index)) = self.read_order.pop() {
             if self.plaintext.len() > MAX_UNDECODED_LENGTH {
                 self.decode_input(now);
             }
             match self.read_socket(index, scratch, now) {
-                Ok(is_read) => has_read |= is_read,
+                Ok(true) => {
+                    round_trip = round_trip
+                        .into_iter()
+                        .chain([self.sockets[&index].round_trip])
+                        .min()
+                }
+                Ok(false) => {}
                 Err(error) => self.remove_link(index, &error),
             }
         }
-        has_read
+        round_trip
     }
 
     /// Appends to `plaintext` and `reads`. Returns false if the link cannot be read in this turn.

@@ -18,6 +18,7 @@ use mio::Registry;
 use rustc_hash::FxHashMap;
 use splitkey_catalog::{Catalog, CatalogState};
 use splitkey_link::{PeerIdentity, RelayStream};
+use splitkey_tagging::Wakers;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch},
@@ -34,7 +35,7 @@ use super::{
     Dependencies, Engine, InputClock, LinkIndex, LookupResults, PendingBarrier,
     lookup::{LookupBatch, RemoteLookup},
     moderation::Moderation,
-    poller::ShardWaker,
+    poller::{DeferredWaker, ShardWaker},
     scheduler::ReadQuotas,
 };
 use crate::successor::Successor;
@@ -120,7 +121,14 @@ impl Shard {
         now: Instant,
     ) -> anyhow::Result<Self> {
         let waker = Waker::from(notification.clone());
-        let mut engine = Engine::new(dependencies, waker.clone(), now)?;
+        let mut engine = Engine::new(
+            dependencies,
+            Wakers {
+                urgent: waker.clone(),
+                bulk: Arc::new(DeferredWaker(notification.clone())).into(),
+            },
+            now,
+        )?;
         engine.set_has_quorum(false);
         Ok(Self {
             index,
