@@ -110,6 +110,8 @@ impl Workload {
 
     pub fn get_origin_setting(self) -> Option<&'static str> {
         match self {
+            // A round ends by aborting every download, which would slow the next round's reserves.
+            Self::HotImage => Some("tagging.max_waste_percent=65535"),
             Self::UncachedFiles => Some("tagging.memory_cache_size=256MiB"),
             Self::SharedScan => Some("tagging.memory_cache_size=500MiB"),
             _ => None,
