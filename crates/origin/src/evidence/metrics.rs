@@ -1,7 +1,7 @@
 //! The evidence as Prometheus metrics.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     time::{Duration, Instant},
 };
 
@@ -28,6 +28,8 @@ pub(crate) struct EvidenceMetrics {
     response_seconds: CounterVec,
     handshake_buckets: IntCounterVec,
     excluded: IntGaugeVec,
+    /// The edges whose `excluded` series is 1.
+    excluded_names: BTreeSet<String>,
     /// The `region` label of each edge that has series.
     regions: HashMap<String, String>,
     /// By their `edge` and `region` labels.
@@ -88,6 +90,7 @@ impl EvidenceMetrics {
                 "1 while a DNS server reports that the edge cuts downloads.",
                 &["edge", "region"]
             )?,
+            excluded_names: BTreeSet::new(),
             regions: HashMap::new(),
             byte_series: HashMap::new(),
         })
@@ -109,10 +112,17 @@ impl EvidenceMetrics {
             (self.byte_series).insert(labels.map(String::from), ByteSeries::new(now));
             // Prometheus sees the first counts as an increase only if a series starts at zero.
             self.add_counts(labels, &Counts::default());
+            self.excluded.with_label_values(&labels).set(0);
         }
         counts.inspect(|counts| self.add_counts(labels, counts));
         let is_excluded = dns_state == Some(DnsState::CutsDownloads);
-        (self.excluded.with_label_values(&labels)).set(is_excluded.into());
+        // The lookup of a series is slow.
+        if is_excluded {
+            self.excluded_names.insert(edge.name.clone());
+        }
+        if is_excluded || self.excluded_names.remove(&edge.name) {
+            (self.excluded.with_label_values(&labels)).set(is_excluded.into());
+        }
     }
 
     /// Adds byte series with an empty region, unless the edge has some.

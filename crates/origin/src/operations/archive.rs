@@ -105,16 +105,19 @@ impl Archive {
         let known = &mut self.edges.lock().0;
         for edge in edges {
             let time = now - Duration::from_secs_f64(edge.heartbeat_age_seconds);
-            match known.get(&edge.name) {
-                Some((_, known_time)) if *known_time >= time && !edge.is_live => continue,
-                Some(_) => {}
-                None => self.new_edge_signal.notify_one(),
+            match known.get_mut(&edge.name) {
+                Some((_, known_time)) if *known_time >= time && !edge.is_live => {}
+                Some(entry) => *entry = (edge.clone(), time),
+                None => {
+                    known.insert(edge.name.clone(), (edge.clone(), time));
+                    self.new_edge_signal.notify_one();
+                }
             }
-            known.insert(edge.name.clone(), (edge.clone(), time));
         }
     }
 
-    /// Returns `current_edges` and, as down, every other known edge that is not revoked.
+    /// Returns `current_edges` and, as down, every other known edge that is not revoked. Both the
+    /// argument and the result are sorted by name.
     pub(super) fn complete_edges(
         &self,
         mut current_edges: Vec<EdgeStatus>,
@@ -124,14 +127,16 @@ impl Archive {
         self.add_edges(&current_edges, now);
         let known = &mut self.edges.lock().0;
         known.retain(|name, _| !revoked_names.contains(name));
-        let current_names = BTreeSet::from_iter(current_edges.iter().map(|edge| edge.name.clone()));
+        let current_names = BTreeSet::from_iter(current_edges.iter().map(|edge| &edge.name));
         let absent_edges = (known.values()).filter(|(edge, _)| !current_names.contains(&edge.name));
-        current_edges.extend(absent_edges.map(|(edge, time)| EdgeStatus {
+        let absent_edges = Vec::from_iter(absent_edges.map(|(edge, time)| EdgeStatus {
             is_live: false,
             sent_bytes_per_second: 0,
             heartbeat_age_seconds: now.duration_since(*time).unwrap_or_default().as_secs_f64(),
             ..edge.clone()
         }));
+        current_edges.extend(absent_edges);
+        current_edges.sort_by(|left, right| left.name.cmp(&right.name));
         current_edges
     }
 }
