@@ -1,7 +1,6 @@
-//! Chooses the origins that an edge reports to and polls. Does no I/O.
+//! Chooses the origins that an edge reports to. Does no I/O.
 //!
-//! Every origin must get every heartbeat: from a *forwarder*, or else directly. So a forwarder that is
-//! cut off from other origins cannot keep their revocations from the edge either (journal/fleet-size.md).
+//! Every origin must get every heartbeat: from a *forwarder*, or else directly (journal/fleet-size.md).
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -28,8 +27,6 @@ pub(crate) enum HeartbeatOutcome {
     Received,
     /// With the names of the origins that it does not reach.
     Forwarded(BTreeSet<String>),
-    /// It runs release 0.4.0.
-    CannotForward,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -99,7 +96,6 @@ pub(crate) fn choose_contacts(
             let outcomes = (contacts.forwarder_names.iter()).filter_map(|name| outcomes.get(name));
             let verdicts = outcomes.filter_map(|outcome| match outcome {
                 HeartbeatOutcome::Forwarded(names) => Some(names.contains(&origin.name)),
-                HeartbeatOutcome::CannotForward => Some(true),
                 HeartbeatOutcome::Received | HeartbeatOutcome::Failed => None,
             });
             let is_unreached = verdicts.min().unwrap_or(false);
@@ -166,12 +162,6 @@ mod tests {
                 "abceg",
                 "abc",
             ),
-            (
-                vec![CannotForward, CannotForward, forward_except("abf")],
-                "abcf",
-                "abc",
-            ),
-            (vec![CannotForward; 3], "abcdefg", "abc"),
         ] {
             let outcomes = HashMap::from_iter("abcdefg".chars().map(String::from).zip(outcomes));
             let origins = create_endpoints("abcdefg");
@@ -232,7 +222,6 @@ mod tests {
                 false,
             ),
             (vec![forward_except(""), Failed, forward_except("")], false),
-            (vec![CannotForward; 3], false),
         ] {
             let outcomes = HashMap::from_iter("abcdefg".chars().map(String::from).zip(outcomes));
             let contacts = choose_contacts(&create_endpoints("abcdefg"), &outcomes, false, 0);

@@ -4,12 +4,11 @@
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
-    task::Poll,
     time::{Duration, Instant},
 };
 
 use bytesize::ByteSize;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
@@ -39,11 +38,6 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// together agree on segment owners before their first fill.
 const START_UP_INTERVAL: Duration = Duration::from_millis(150);
 const START_UP_TIME: Duration = Duration::from_secs(5);
-/// The origins that are no contacts are polled in turn, each for this long, so that the contacts cannot
-/// withhold a revocation or a replacement of the cluster even together.
-const VISIT_DURATION: Duration = Duration::from_secs(4);
-/// An edge visits every origin once in this time, unless they are too many for that.
-const VISIT_CYCLE: Duration = Duration::from_secs(120);
 /// Of one round of [`choose_contacts`]'s retries. It allows for a distant origin's handshakes.
 const RETRY_DURATION: Duration = Duration::from_secs(2);
 
@@ -79,7 +73,7 @@ struct ControlState {
     /// Equals `origins` once the edge knows which cluster is the site, and is empty before.
     serving_origins: watch::Sender<Vec<Endpoint>>,
     contacts: watch::Sender<Vec<Endpoint>>,
-    /// A token has an unknown key.
+    /// A token has a key that is unknown, or must be received again.
     key_demand: Notify,
     members: watch::Sender<Arc<Vec<Member>>>,
     token_keys: TokenKeys,
@@ -146,12 +140,10 @@ impl Control {
 
     /// See [`TokenKeys::get_key`].
     pub(crate) async fn get_token_key(&self, id: TokenKeyId) -> Option<TokenKey> {
-        let mut key = std::pin::pin!(self.0.token_keys.get_key(id));
-        if let Poll::Ready(key) = futures::poll!(&mut key) {
-            return key;
+        if !self.0.token_keys.is_fresh(id) {
+            self.0.key_demand.notify_one();
         }
-        self.0.key_demand.notify_one();
-        key.await
+        self.0.token_keys.get_key(id).await
     }
 
     /// Starts the heartbeats on the current tokio runtime, and returns their client for other polls.
@@ -177,7 +169,7 @@ impl Control {
         });
         // The first polls of the tables need the contacts.
         let mut tasks = HashMap::new();
-        sender.update_tasks(&mut tasks, None, 0);
+        sender.update_tasks(&mut tasks, 0);
         let (state, following_sender) = (self.0.clone(), sender.clone());
         splitkey_link::spawn_supervised(async move {
             tokio::join!(
@@ -220,7 +212,7 @@ struct HeartbeatSender {
     contacts: Mutex<Contacts>,
 }
 
-/// One for each contact, and one for the origin that is being visited.
+/// One for each contact.
 type OriginTasks = HashMap<Endpoint, AbortOnDropHandle<()>>;
 
 impl HeartbeatSender {
@@ -230,16 +222,12 @@ impl HeartbeatSender {
             self.state.members.subscribe(),
         );
         let mut outcomes = self.outcomes.subscribe();
-        // Edges that start together must not visit together.
-        let first_time =
-            tokio::time::Instant::now() + VISIT_DURATION.mul_f64(1.0 + rand::random::<f64>());
-        let mut visits = tokio::time::interval_at(first_time, VISIT_DURATION);
         let mut retries = tokio::time::interval(RETRY_DURATION);
         retries.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         retries.reset();
-        let (mut visit_index, mut retry_round) = (None, 0);
+        let mut retry_round = 0;
         loop {
-            self.update_tasks(&mut tasks, visit_index, retry_round);
+            self.update_tasks(&mut tasks, retry_round);
             let has_retries = self.contacts.lock().has_retries;
             if !has_retries {
                 retries.reset();
@@ -252,20 +240,11 @@ impl HeartbeatSender {
                 _ = members.changed() => {}
                 _ = outcomes.changed() => {}
                 _ = retries.tick(), if has_retries => retry_round += 1,
-                _ = visits.tick() => {
-                    let first_index = || rand::random::<u16>().into();
-                    visit_index = Some(visit_index.map_or_else(first_index, |index| index + 1));
-                }
             }
         }
     }
 
-    fn update_tasks(
-        self: &Arc<Self>,
-        tasks: &mut OriginTasks,
-        visit_index: Option<usize>,
-        retry_round: usize,
-    ) {
+    fn update_tasks(self: &Arc<Self>, tasks: &mut OriginTasks, retry_round: usize) {
         let mut origins = self.state.origins.borrow().clone();
         sort_by_affinity(&mut origins, &self.client.credentials().identity().name);
         let edge_count = self.state.members.borrow().len();
@@ -276,29 +255,24 @@ impl HeartbeatSender {
             is_fleet_small,
             retry_round,
         );
-        let mut polled = contacts.origins.clone();
         *self.contacts.lock() = contacts.clone();
-        crate::metrics::CONTACTS.set(polled.len() as i64);
+        crate::metrics::CONTACTS.set(contacts.origins.len() as i64);
         (self.state.contacts).send_if_modified(|current| {
             std::mem::replace(current, contacts.list_stable_origins()) != *current
         });
-        origins.retain(|origin| !polled.contains(origin));
-        let slot_count = VISIT_CYCLE.div_duration_f64(VISIT_DURATION) as usize;
-        let visit_index = visit_index.map(|index| index % slot_count.max(origins.len()));
-        let visit_index = visit_index.filter(|index| *index < origins.len());
-        polled.extend(visit_index.map(|index| origins.swap_remove(index)));
-        tasks.retain(|origin, _| polled.contains(origin));
+        tasks.retain(|origin, _| contacts.origins.contains(origin));
         self.outcomes.send_if_modified(|outcomes| {
             outcomes.retain(|name, _| {
                 contacts.deferred_names.contains(name)
-                    || polled.iter().any(|origin| origin.name == *name)
+                    || contacts.origins.iter().any(|origin| origin.name == *name)
             });
             false
         });
-        for origin in polled {
+        for origin in contacts.origins {
             tasks.entry(origin).or_insert_with_key(|origin| {
-                let task = self.clone().follow_origin(origin.clone());
-                AbortOnDropHandle::new(splitkey_link::spawn_supervised(task))
+                let heartbeats = self.clone().send_heartbeats(origin.clone());
+                let task = (self.state.stop_signal.clone()).run_until_cancelled_owned(heartbeats);
+                AbortOnDropHandle::new(splitkey_link::spawn_supervised(task.map(drop)))
             });
         }
     }
@@ -319,36 +293,18 @@ impl HeartbeatSender {
         }
     }
 
-    async fn follow_origin(self: Arc<Self>, origin: Endpoint) {
-        (self.state.stop_signal)
-            .run_until_cancelled(self.clone().send_heartbeats(origin))
-            .await;
-    }
-
     async fn send_heartbeats(self: Arc<Self>, origin: Endpoint) {
         let mut source_guard = None;
         let (mut is_failing, mut is_periodic) = (false, false);
-        // The last origin process that has lacked the route of shared heartbeats.
-        let (mut outdated_key_id, mut last_key_id) = (None, None);
         loop {
             if source_guard.is_none() && !is_failing {
                 source_guard = self.membership_source.try_lock().ok();
             }
-            let is_outdated = outdated_key_id.is_some() && outdated_key_id == last_key_id;
-            let is_shared =
-                !is_outdated && self.contacts.lock().forwarder_names.contains(&origin.name);
+            let is_shared = self.contacts.lock().forwarder_names.contains(&origin.name);
             let result =
                 (self.send_heartbeat(&origin, source_guard.is_some(), is_shared, is_periodic))
                     .await;
-            let (result, outcome) = match result {
-                Ok((key_id, _)) if is_outdated => (Ok(key_id), HeartbeatOutcome::CannotForward),
-                Ok((key_id, outcome)) => (Ok(key_id), outcome),
-                Err(error) => (Err(error), HeartbeatOutcome::Failed),
-            };
-            last_key_id = result.as_ref().ok().copied();
-            if outcome == HeartbeatOutcome::CannotForward && !is_outdated {
-                outdated_key_id = last_key_id;
-            }
+            let outcome = (result.as_ref().ok().cloned()).unwrap_or(HeartbeatOutcome::Failed);
             self.outcomes.send_if_modified(|outcomes| {
                 outcomes.insert(origin.name.clone(), outcome.clone()) != Some(outcome)
             });
@@ -370,7 +326,6 @@ impl HeartbeatSender {
         }
     }
 
-    /// An origin that is only visited gets no second heartbeat.
     async fn wait_for_next_heartbeat(&self, origin: &Endpoint) {
         let first_tick = splitkey_link::get_next_tick(HEARTBEAT_INTERVAL, self.start_time.into());
         for tick_count in 1.. {
@@ -386,7 +341,7 @@ impl HeartbeatSender {
                 Some(index) if contacts.is_rotating => {
                     tick_index % FORWARDER_COUNT == index || tick_count >= FORWARDER_COUNT
                 }
-                _ => contacts.origins.contains(origin),
+                _ => true,
             };
             if is_due {
                 return;
@@ -400,7 +355,7 @@ impl HeartbeatSender {
         is_source: bool,
         is_shared: bool,
         is_periodic: bool,
-    ) -> anyhow::Result<(TokenKeyId, HeartbeatOutcome)> {
+    ) -> anyhow::Result<HeartbeatOutcome> {
         let heartbeat = Heartbeat {
             placement: self.placement.clone(),
             capacity_bytes_per_second: self.config.capacity.map(|capacity| capacity.as_u64()),
@@ -410,29 +365,16 @@ impl HeartbeatSender {
         // A drain must not wait for the origin's next batch.
         let is_batched = is_periodic && !heartbeat.load.is_draining;
         let call = async {
-            let mut outcome = HeartbeatOutcome::Received;
-            if is_shared {
-                match self
-                    .invoke(ShareHeartbeat, origin, &heartbeat, is_batched)
-                    .await
-                {
-                    Err(error) if error.is_unknown_route() => {
-                        outcome = HeartbeatOutcome::CannotForward
-                    }
-                    result => {
-                        let shared = result?;
-                        return Ok((
-                            shared.reply,
-                            HeartbeatOutcome::Forwarded(shared.unreached_names),
-                        ));
-                    }
-                }
-            }
-            anyhow::Ok((
-                self.invoke(SendHeartbeat, origin, &heartbeat, is_batched)
-                    .await?,
-                outcome,
-            ))
+            anyhow::Ok(if is_shared {
+                let shared = (self.invoke(ShareHeartbeat, origin, &heartbeat, is_batched)).await?;
+                (
+                    shared.reply,
+                    HeartbeatOutcome::Forwarded(shared.unreached_names),
+                )
+            } else {
+                let reply = (self.invoke(SendHeartbeat, origin, &heartbeat, is_batched)).await?;
+                (reply, HeartbeatOutcome::Received)
+            })
         };
         let (HeartbeatReply { token_key, delta }, outcome) =
             timeout(HEARTBEAT_TIMEOUT, call).await??;
@@ -440,7 +382,7 @@ impl HeartbeatSender {
         if let Some(delta) = delta {
             self.apply_delta(delta);
         }
-        Ok((token_key.id(), outcome))
+        Ok(outcome)
     }
 
     async fn invoke<R: Rpc>(
@@ -481,7 +423,6 @@ impl HeartbeatSender {
                     membership.members.remove(&name);
                 }
                 Change::Revoke(key) => credentials.add_revocations([key]),
-                // For edges of release 0.4.0. No read barrier precedes it.
                 Change::Origins(_) => {}
             }
         }

@@ -54,6 +54,11 @@ impl TokenKeys {
         });
     }
 
+    /// Whether the key will be retained for at least the lifetime of a token that is issued now.
+    pub fn is_fresh(&self, id: TokenKeyId) -> bool {
+        (self.keys.borrow().get(&id)).is_some_and(|(_, time)| time.elapsed() < TOKEN_LIFETIME)
+    }
+
     /// Returns the key with its current age. A restarted origin can issue a token before the next
     /// heartbeat fetches its key, so an unknown `id` is awaited for that long.
     pub async fn get_key(&self, id: TokenKeyId) -> Option<TokenKey> {

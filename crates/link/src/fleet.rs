@@ -139,7 +139,7 @@ pub enum Change {
     Leave(String),
     /// The edge leaves, and its peers refuse its credential.
     Revoke(String),
-    /// Replaces the list of origins.
+    /// Edges ignore it. It ends each snapshot, which therefore is never empty.
     Origins(Vec<Endpoint>),
 }
 

@@ -226,7 +226,10 @@ impl Evidence {
 
     fn get_record(&self, edge_name: &str) -> Arc<Mutex<EdgeRecord>> {
         let mut edges = self.edges.lock();
-        edges.entry(edge_name.to_owned()).or_default().clone()
+        match edges.get(edge_name) {
+            Some(record) => record.clone(),
+            None => edges.entry(edge_name.to_owned()).or_default().clone(),
+        }
     }
 }
 

@@ -204,7 +204,6 @@ impl Registry {
                 members
                     .map(Change::Join)
                     .chain(self.revoked.iter().cloned().map(Change::Revoke))
-                    // An edge takes a delta without changes for no snapshot.
                     .chain([Change::Origins(Vec::new())])
                     .collect()
             }),
