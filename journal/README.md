@@ -60,6 +60,7 @@ seen once) and T (faults of the tests).
 - [How an edge finds and leaves a slow origin](origin-outliers.md)
 - [Deadlines for an origin's disk reads](disk-deadlines.md)
 - [A thousand edges without a full mesh](fleet-size.md)
+- [One silent poll for all tables](table-versions.md)
 - [How an edge notices a failed origin](origin-failover.md)
 - [Riding out link outages](outages.md)
 - [The peak misses, repeated on one machine](peak-misses.md)

@@ -5,7 +5,6 @@ Expected: edge-53 refuses each within 5 s. Got: it accepts each until its next v
 --control drops the connections in both directions.
 """
 
-import contextlib
 import itertools
 import time
 
@@ -13,20 +12,9 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.commands import run_checked
-from regressions.support.fill_client import FillConnection
+from regressions.support.fill_client import is_refused
 from regressions.support.fleet_cluster import FleetCluster, drop_connections, partition_nodes
 from regressions.support.waiting import wait_until
-
-
-def is_refused(peer, edge):
-    with contextlib.suppress(OSError), FillConnection(peer, edge).socket as stream:
-        stream.settimeout(1)
-        try:
-            while stream.recv(4096):
-                pass
-        except TimeoutError:
-            return False
-    return True
 
 
 @pytest.mark.bug("X800")

@@ -1,5 +1,6 @@
 """A minimal client of `splitkey-fill/1` (docs/protocol.md) that uses an edge's credential."""
 
+import contextlib
 import socket
 import ssl
 from pathlib import Path
@@ -61,3 +62,14 @@ class FillConnection:
     def is_response_content(self):
         """Reads the first response's header, which is not encrypted. Returns False if it announces a status."""
         return self.socket.recv(8, socket.MSG_WAITALL)[4] != STATUS_KIND
+
+
+def is_refused(peer, edge):
+    with contextlib.suppress(OSError), FillConnection(peer, edge).socket as stream:
+        stream.settimeout(1)
+        try:
+            while stream.recv(4096):
+                pass
+        except TimeoutError:
+            return False
+    return True

@@ -32,7 +32,9 @@ use crate::{
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// These two bound what a series of changes costs the origins.
+const MIN_CONTACT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_OTHER_POLL_INTERVAL: Duration = Duration::from_millis(800);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The mean time between a follower's new connections to origins that are no contacts. A fleet that
 /// connected to all origins at once would keep them from forming a quorum.
@@ -161,7 +163,11 @@ impl TableFollower {
             let _turn = self.connection_queue.lock().await;
             sleep(CONNECTION_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         }
-        state.next_poll_time = Some(Instant::now() + MIN_POLL_INTERVAL);
+        let min_interval = match is_contact {
+            true => MIN_CONTACT_POLL_INTERVAL,
+            false => MIN_OTHER_POLL_INTERVAL,
+        };
+        state.next_poll_time = Some(Instant::now() + min_interval);
         let query = TableQuery {
             release: RELEASE.into(),
             known_versions: state.known_versions,

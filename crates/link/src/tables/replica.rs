@@ -1,20 +1,31 @@
 //! Brings a follower's copy of one table to the versions that the origins announce.
 
 use std::{
+    collections::HashMap,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::messages::TableVersions;
 use crate::{Endpoint, rpc::Client};
 
-/// An origin that announces a version after `n` others is asked after `n * n` times this.
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// How long an origin waits for the fetches in progress, by the number of origins that announced the
+/// same version before it. A long table takes seconds, and must not be fetched from all of them.
+const HEDGE_DELAYS: [Duration; 4] = [
+    Duration::ZERO,
+    Duration::from_millis(100),
+    Duration::from_millis(400),
+    Duration::from_millis(900),
+];
+/// Added for each further origin.
+const HEDGE_DELAY_STEP: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An origin without a quorum announces its last version for as long as that lasts.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -44,8 +55,20 @@ pub(super) struct Replica {
     table: Arc<dyn Table>,
     /// Notifies after each update. False until the copy has equaled an origin's table.
     pub is_loaded: watch::Sender<bool>,
-    /// One for each origin that is being asked, or waits for its turn.
-    pending_versions: Mutex<Vec<Weak<u64>>>,
+    /// By version. Each origin that is being asked, or waits for its turn, has a reference.
+    fetch_counts: Mutex<HashMap<u64, Weak<FetchCount>>>,
+}
+
+/// Of the fetches in progress for one version.
+type FetchCount = watch::Sender<usize>;
+
+/// Counts one fetch until it is dropped.
+struct Turn(Arc<FetchCount>);
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
 }
 
 impl Replica {
@@ -53,12 +76,12 @@ impl Replica {
         Self {
             table,
             is_loaded: watch::Sender::default(),
-            pending_versions: Mutex::default(),
+            fetch_counts: Mutex::default(),
         }
     }
 
     /// Fetches from `origin` while the copy lacks its announced version. No origin waits for another
-    /// one's reply, so one that is silent or behind delays nothing. Never returns.
+    /// one's reply, so one that is silent or behind delays nothing. Returns when `announcements` ends.
     pub async fn follow_origin(
         &self,
         client: &Client,
@@ -71,7 +94,7 @@ impl Replica {
         let has_version = |version: Option<u64>| version.is_some_and(|v| self.table.has_version(v));
         let (mut updates, mut retry_delay) = (self.is_loaded.subscribe(), MIN_RETRY_DELAY);
         let _ = announcements.changed().await;
-        loop {
+        while announcements.has_changed().is_ok() {
             let (mut version, mut is_fetched) = (select_version(&mut announcements), false);
             if !has_version(version) {
                 let _turn = self.wait_for_turn(version).await;
@@ -99,7 +122,7 @@ impl Replica {
                 }
             } else {
                 let delay = retry_delay.mul_f64(rand::random_range(0.5..1.0));
-                let _ = tokio::time::timeout(delay, announcements.changed()).await;
+                let _ = timeout(delay, announcements.changed()).await;
                 retry_delay = (2 * retry_delay).min(match *self.is_loaded.borrow() {
                     true => MAX_RETRY_DELAY,
                     false => MAX_FIRST_RETRY_DELAY,
@@ -108,21 +131,183 @@ impl Replica {
         }
     }
 
-    /// All origins announce a change at the same time, and one fetch is usually enough. The result
-    /// delays later callers until it is dropped.
-    async fn wait_for_turn(&self, version: Option<u64>) -> Option<Arc<u64>> {
-        let turn = Arc::new(version?);
-        let earlier_count = {
-            let mut versions = self.pending_versions.lock();
-            versions.retain(|version| version.strong_count() > 0);
-            let earlier_versions = versions.iter().filter_map(Weak::upgrade);
-            let count = earlier_versions.filter(|version| *version == turn).count();
-            versions.push(Arc::downgrade(&turn));
-            count as u32
+    /// All origins announce a change at the same time, and one fetch is usually enough. Returns when no
+    /// other is in progress for `version`, or after this caller's hedge delay.
+    async fn wait_for_turn(&self, version: Option<u64>) -> Option<Turn> {
+        let (fetch_count, earlier_count) = {
+            let mut counts = self.fetch_counts.lock();
+            counts.retain(|_, count| count.strong_count() > 0);
+            let entry = counts.entry(version?).or_default();
+            let (earlier_count, count) =
+                (entry.strong_count(), entry.upgrade().unwrap_or_default());
+            *entry = Arc::downgrade(&count);
+            (count, earlier_count)
         };
-        if earlier_count > 0 {
-            sleep((HEDGE_DELAY * earlier_count.pow(2)).min(MAX_HEDGE_DELAY)).await;
+        let index = earlier_count.min(HEDGE_DELAYS.len() - 1);
+        let delay = HEDGE_DELAYS[index] + HEDGE_DELAY_STEP * (earlier_count - index) as u32;
+        let start_first_fetch = |count: &mut usize| {
+            let is_first = *count == 0;
+            *count += usize::from(is_first);
+            is_first
+        };
+        let wait_for_idle = async {
+            let mut counts = fetch_count.subscribe();
+            while !fetch_count.send_if_modified(start_first_fetch) {
+                let _ = counts.changed().await;
+            }
+        };
+        if timeout(delay, wait_for_idle).await.is_err() {
+            fetch_count.send_modify(|count| *count += 1);
         }
-        Some(turn)
+        Some(Turn(fetch_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::{Authority, Role};
+
+    /// An origin's name says how it answers. Those that do return `site_version`.
+    #[derive(Default)]
+    struct TestTable {
+        version: AtomicU64,
+        site_version: AtomicU64,
+        fetch_count: AtomicU64,
+    }
+
+    impl Table for TestTable {
+        fn select_version(&self, versions: &TableVersions) -> u64 {
+            versions.blocks
+        }
+
+        fn has_version(&self, version: u64) -> bool {
+            self.version.load(SeqCst) == version
+        }
+
+        fn fetch_update<'a>(
+            &'a self,
+            _: &'a Client,
+            origin: &'a Endpoint,
+        ) -> BoxFuture<'a, anyhow::Result<()>> {
+            async move {
+                self.fetch_count.fetch_add(1, SeqCst);
+                let version = self.site_version.load(SeqCst);
+                sleep(Duration::from_millis(10)).await;
+                match &*origin.name {
+                    "paused" => std::future::pending().await,
+                    "slow" => {
+                        sleep(Duration::from_secs(10)).await;
+                        self.version.store(version, SeqCst)
+                    }
+                    "cut off" => anyhow::bail!("no quorum"),
+                    _ => self.version.store(version, SeqCst),
+                }
+                Ok(())
+            }
+            .boxed()
+        }
+    }
+
+    fn start_origins(names: &[&str]) -> (Arc<TestTable>, Vec<watch::Sender<Announcement>>) {
+        let (authority, table) = (Authority::generate().unwrap(), Arc::<TestTable>::default());
+        let credentials =
+            authority.issue_parsed_credentials(Role::Edge, "edge", Duration::from_hours(1));
+        let (client, replica) = (
+            Client::new(credentials.unwrap()),
+            Arc::new(Replica::new(table.clone())),
+        );
+        let start_origin = |name: &&str| {
+            let ((sender, receiver), client, replica) =
+                (watch::channel(None), client.clone(), replica.clone());
+            let origin = Endpoint {
+                name: (*name).into(),
+                address: String::new(),
+            };
+            tokio::spawn(async move { replica.follow_origin(&client, &origin, receiver).await });
+            sender
+        };
+        let origins = names.iter().map(start_origin).collect();
+        (table, origins)
+    }
+
+    async fn announce_version(
+        table: &TestTable,
+        origins: &[watch::Sender<Announcement>],
+        version: u64,
+    ) {
+        table.site_version.store(version, SeqCst);
+        for origin in origins {
+            origin.send_replace(Some(TableVersions {
+                blocks: version,
+                ..TableVersions::default()
+            }));
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn change_that_all_origins_announce_is_fetched_once() {
+        let (table, origins) = start_origins(&["healthy"; 32]);
+        for version in 0..3 {
+            announce_version(&table, &origins, version).await;
+            sleep(Duration::from_secs(600)).await;
+            assert_eq!(table.version.load(SeqCst), version);
+            assert_eq!(table.fetch_count.load(SeqCst), version);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_fetch_is_repeated_at_only_three_origins() {
+        let (table, origins) = start_origins(&["slow"; 32]);
+        announce_version(&table, &origins, 1).await;
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!(table.fetch_count.load(SeqCst), 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_fetch_is_repeated_at_the_next_origin_at_once() {
+        let (table, origins) = start_origins(&[&["cut off"; 7][..], &["healthy"]].concat());
+        announce_version(&table, &origins, 1).await;
+        sleep(Duration::from_millis(950)).await;
+        assert_eq!(table.version.load(SeqCst), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn three_origins_that_withhold_an_announced_change_delay_it_by_under_a_second() {
+        for name in ["paused", "cut off"] {
+            let (table, origins) = start_origins(&[name, name, name, "healthy"]);
+            announce_version(&table, &origins, 1).await;
+            sleep(Duration::from_millis(950)).await;
+            assert_eq!(table.version.load(SeqCst), 1, "{name}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cut_off_origin_with_an_old_version_is_asked_seldom_and_delays_nothing() {
+        let (table, origins) = start_origins(&["cut off", "healthy"]);
+        announce_version(&table, &origins, 0).await;
+        announce_version(&table, &origins[1..], 1).await;
+        sleep(Duration::from_secs(600)).await;
+        assert!(table.fetch_count.load(SeqCst) < 55);
+        announce_version(&table, &origins[1..], 2).await;
+        sleep(Duration::from_millis(20)).await;
+        assert_eq!(table.version.load(SeqCst), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn change_that_only_a_lost_origin_announced_is_undone_with_the_site() {
+        let (table, origins) = start_origins(&["healthy"; 2]);
+        announce_version(&table, &origins, 0).await;
+        announce_version(&table, &origins[..1], 1).await;
+        announce_version(&table, &[], 0).await;
+        sleep(Duration::from_millis(20)).await;
+        assert_eq!(table.version.load(SeqCst), 1);
+        sleep(2 * COMPARISON_DELAY).await;
+        assert_eq!(table.version.load(SeqCst), 0);
     }
 }
