@@ -387,13 +387,16 @@ impl RpcServer {
             if !is_paused {
                 let idle_time = crate::get_next_tick(IDLE_CHECK_INTERVAL, check_time);
                 let check_time = get_stall_time().map_or(idle_time, |time| idle_time.min(time));
-                // `serving` has this task's waker.
-                tokio::select! {
-                    () = wait_for_wake_up() => {}
-                    () = activity.eviction_signal.notified() => {}
-                    () = trust_changes.wait_for_change() => {}
-                    () = time::sleep_until(check_time) => {}
-                }
+                let signal = pin!(async {
+                    tokio::select! {
+                        () = activity.eviction_signal.notified() => {}
+                        () = trust_changes.wait_for_change() => {}
+                        () = time::sleep_until(check_time) => {}
+                    }
+                });
+                // `serving` has this task's waker. `tokio::select!` would lose that wake-up, because it
+                // polls no branch once the task's budget is spent.
+                futures::future::select(pin!(wait_for_wake_up()), signal).await;
                 self.check_connection(connection, get_stall_time())?;
             }
         }
@@ -543,5 +546,34 @@ impl HttpBody for ResponseBody {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+
+    #[tokio::test]
+    async fn connection_that_spends_its_task_budget_is_polled_again() -> anyhow::Result<()> {
+        let credentials = Authority::generate()?.issue_parsed_credentials(
+            Role::Edge,
+            "edge",
+            Duration::from_hours(1),
+        )?;
+        let server = RpcServer::new(Routes::default(), credentials.clone(), |_| false);
+        let connection = server.admit_connection(credentials.identity()).await?;
+        let start_time = Instant::now();
+        let serving = async move {
+            while start_time.elapsed() < 4 * CHECK_INTERVAL {
+                tokio::task::coop::consume_budget().await;
+            }
+        };
+        let task = tokio::spawn(async move {
+            server
+                .supervise_connection(&connection, serving, || None)
+                .await
+        });
+        time::timeout(Duration::from_secs(20), task).await??
     }
 }
