@@ -366,6 +366,14 @@ impl Credentials {
         Ok(stream)
     }
 
+    /// Returns once `peer` is revoked, or a reload has dropped its CA.
+    pub async fn wait_for_refusal(&self, peer: &PeerIdentity) {
+        let mut trust_changes = self.watch_trust();
+        while !self.is_revoked(peer.role, &peer.name) && self.trusts_issuer(peer) {
+            trust_changes.wait_for_change().await;
+        }
+    }
+
     /// Returns when an outgoing connection to `peer` must end.
     async fn wait_for_distrust(
         &self,
@@ -373,15 +381,11 @@ impl Credentials {
         endpoint: &Endpoint,
         protocol: Protocol,
     ) {
-        let mut trust_changes = self.watch_trust();
-        while !self.is_revoked(peer.role, &peer.name) {
-            if self.trusts_issuer(&peer) {
-                trust_changes.wait_for_change().await;
-                continue;
-            }
+        loop {
+            self.wait_for_refusal(&peer).await;
             // A relay link carries downloads, so it outlives a rotation if the same socket address
             // proves the same name under a trusted CA. Other connections are just opened again.
-            if protocol != Protocol::Relay {
+            if protocol != Protocol::Relay || self.is_revoked(peer.role, &peer.name) {
                 return;
             }
             let expected = ExpectedCluster::default();

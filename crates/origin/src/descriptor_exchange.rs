@@ -10,7 +10,7 @@ use splitkey_catalog::{Catalog, ClusterView};
 use splitkey_link::{
     Credentials, Endpoint, Role,
     rpc::{Client, Limits, Route, Routes, Rpc},
-    spawn_supervised, wait_for_tick,
+    spawn_periodic, spawn_supervised, wait_for_tick,
 };
 use splitkey_tagging::{DescriptorSender, DescriptorTable, Update, UpdateReply};
 use tokio::{
@@ -59,7 +59,7 @@ pub(crate) struct DescriptorExchange {
 impl DescriptorExchange {
     /// Starts sending to the cluster's other members, and returns the route on which they send.
     pub fn start(&self, catalog: &Catalog) -> Routes {
-        spawn_supervised(self.clone().maintain_table(catalog.clone()));
+        spawn_periodic(self.clone().maintain_table(catalog.clone()));
         let (exchange, views) = (self.clone(), catalog.subscribe_cluster());
         Routes::default().add_rpc(UpdateDescriptors, async move |peer, update| {
             // A removed origin's certificate stays valid until the CA is rotated.

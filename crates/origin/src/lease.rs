@@ -104,13 +104,18 @@ impl LeaseFile {
             Err(error) => tracing::warn!("cannot read {}: {error}", file.path.display()),
         }
         let saver = file.clone();
-        splitkey_link::spawn_supervised(async move {
-            let mut interval = MIN_SAVE_INTERVAL;
+        splitkey_link::spawn_periodic(async move {
+            let mut pause = Duration::ZERO;
             loop {
-                let _ = tokio::time::timeout(interval, save_signal.notified()).await;
+                let earliest_time = tokio::time::Instant::now() + pause;
+                let time = splitkey_link::get_next_tick(MIN_SAVE_INTERVAL, earliest_time);
+                let _ = tokio::time::timeout_at(time, save_signal.notified()).await;
                 let started_at = Instant::now();
-                saver.clone().save_leases(false).await;
-                interval = MIN_SAVE_INTERVAL.max(started_at.elapsed() * SAVE_INTERVAL_FACTOR);
+                if saver.needs_save() {
+                    saver.clone().save_leases(false).await;
+                }
+                pause =
+                    (started_at.elapsed() * SAVE_INTERVAL_FACTOR).saturating_sub(MIN_SAVE_INTERVAL);
             }
         });
         file
@@ -124,6 +129,16 @@ impl LeaseFile {
     fn read_leases(&self) -> io::Result<Vec<SavedLease>> {
         postcard::from_bytes_exact(&fs::read(&self.path)?)
             .map_err(|error| io::Error::other(format!("malformed content: {error:?}")))
+    }
+
+    /// Returns false if the last save had no lease, and there is none. Does not block.
+    fn needs_save(&self) -> bool {
+        let is_file_empty = |state: &FileState| state.save_time.is_some() && state.blobs.is_empty();
+        !self
+            .state
+            .try_lock()
+            .is_some_and(|state| is_file_empty(&state))
+            || !self.list_leases(false).is_empty()
     }
 
     async fn save_leases(self: Arc<Self>, is_last: bool) {

@@ -157,7 +157,7 @@ impl OriginNode {
             token_signer.clone(),
             rpc::Client::new(credentials.clone()),
         );
-        splitkey_link::spawn_supervised(fleet.clone().drain_excluded_edges(admission.clone()));
+        splitkey_link::spawn_periodic(fleet.clone().drain_excluded_edges(admission.clone()));
         let (sha256_cache, hashing) = relay::Sha256Cache::new(store.clone());
         splitkey_link::spawn_supervised(hashing);
         let evidence = Evidence::default();
@@ -183,11 +183,11 @@ impl OriginNode {
         let tag_demand = admission.tag_demand.clone();
         let load_config =
             relay::LoadConfig::new(config, tag_demand.clone(), catalog.clone(), name.clone());
-        splitkey_link::spawn_supervised(
+        splitkey_link::spawn_periodic(
             (replicator.clone())
                 .watch_catch_up(move |is_catching_up| tag_demand.set_catching_up(is_catching_up)),
         );
-        splitkey_link::spawn_supervised(watch_certificate_expiry(certificates.clone()));
+        splitkey_link::spawn_periodic(watch_certificate_expiry(certificates.clone()));
         let disk_delay = load_config.disk_delay.clone();
         let relay = relay::start(
             dependencies,
@@ -303,7 +303,7 @@ impl OriginNode {
                 }
             },
         ));
-        splitkey_link::spawn_supervised(saved_pins.clone().expire_pins(catalog.subscribe()));
+        splitkey_link::spawn_periodic(saved_pins.clone().expire_pins(catalog.subscribe()));
         Ok(Self {
             status_page: operations::create_page_router(
                 rpc::Client::new(credentials.clone()),
@@ -458,6 +458,6 @@ async fn watch_certificate_expiry(certificates: SiteCertificates) {
         if let Err(error) = certificates.update_selection() {
             tracing::warn!("cannot select the site's certificates: {error:#}");
         }
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        splitkey_link::wait_for_tick(std::time::Duration::from_secs(1)).await;
     }
 }

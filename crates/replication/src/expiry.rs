@@ -62,7 +62,9 @@ struct Removal {
 
 pub(super) async fn expire_periodically(replicator: Replicator) {
     let mut expirer = Expirer::default();
+    let mut views = replicator.0.catalog.subscribe_cluster();
     loop {
+        drop((views.wait_for(|view| view.leader.as_ref() == Some(&replicator.0.name))).await);
         splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
         if let Err(error) = expirer.expire_due_items(&replicator).await {
             tracing::info!("expiry is postponed: {error:#}");

@@ -117,9 +117,9 @@ impl Inventory {
         self.missing.lock().contains(&blob)
     }
 
-    /// Does not wait for the disk.
-    pub fn has_known_missing(&self) -> bool {
-        !self.missing.lock().is_empty()
+    /// Does not block, and may return true while the set changes.
+    pub fn may_have_missing(&self) -> bool {
+        (self.missing.try_lock()).is_none_or(|missing| !missing.is_empty())
     }
 
     pub fn record_repair(&self, attempted: &[BlobRef], unrepaired: &[BlobRef]) {

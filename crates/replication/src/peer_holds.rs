@@ -101,7 +101,7 @@ pub(super) async fn send_holds_periodically(replicator: Replicator) {
     let (mut held, mut sent_at) = (Arc::new(restored), Instant::now());
     loop {
         splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
-        if held.is_empty() && !replicator.0.inventory.has_known_missing() {
+        if held.is_empty() && !replicator.0.inventory.may_have_missing() {
             continue;
         }
         let previous = held.clone();

@@ -84,6 +84,8 @@ pub(super) struct ReplicatorState {
     pub runtime: tokio::runtime::Handle,
 }
 
+type TaskFactory = fn(&Replicator) -> Vec<BoxFuture<'static, ()>>;
+
 impl Replicator {
     /// Starts repair, garbage collection and expiry on the current runtime.
     pub fn start(
@@ -133,38 +135,49 @@ impl Replicator {
         replicator.0.catalog.set_blob_check(move |request| {
             voter_check::check_voters(checker.clone(), request).boxed()
         });
+        let prepare_task = |create_tasks: TaskFactory, index| {
+            let task = replicator.clone().run_task(create_tasks, index);
+            (replicator.0.stop_signal.clone())
+                .run_until_cancelled_owned(task)
+                .map(drop)
+        };
         for index in 0..replicator.create_tasks().len() {
-            let (stop_signal, task) = (
-                replicator.0.stop_signal.clone(),
-                replicator.clone().run_task(index),
-            );
-            splitkey_link::spawn_supervised(stop_signal.run_until_cancelled_owned(task).map(drop));
+            splitkey_link::spawn_supervised(prepare_task(Self::create_tasks, index));
+        }
+        for index in 0..replicator.create_periodic_tasks().len() {
+            splitkey_link::spawn_periodic(prepare_task(Self::create_periodic_tasks, index));
         }
         replicator
+    }
+
+    /// These use disks only on other threads, as [`splitkey_link::spawn_periodic`] requires.
+    fn create_periodic_tasks(&self) -> Vec<BoxFuture<'static, ()>> {
+        vec![
+            peer_holds::send_holds_periodically(self.clone()).boxed(),
+            takedown_deletion::delete_taken_down_blobs(self.clone()).boxed(),
+            progress::find_paths_periodically(self.clone()).boxed(),
+            unconfirmed_blobs::confirm_periodically(self.clone()).boxed(),
+            self.0.disk_probe.clone().probe_periodically().boxed(),
+        ]
     }
 
     fn create_tasks(&self) -> Vec<BoxFuture<'static, ()>> {
         let tasks = [
             repair::repair_missing_blobs(self.clone()).boxed(),
             repair::repair_reported_blobs(self.clone()).boxed(),
-            peer_holds::send_holds_periodically(self.clone()).boxed(),
             scrub::recheck_damage_periodically(self.clone()).boxed(),
             audit::audit_periodically(self.clone()).boxed(),
-            takedown_deletion::delete_taken_down_blobs(self.clone()).boxed(),
             scrub::scrub_periodically(self.clone()).boxed(),
             page_scrub::scrub_pages_periodically(self.clone()).boxed(),
             expiry::expire_periodically(self.clone()).boxed(),
-            progress::find_paths_periodically(self.clone()).boxed(),
-            unconfirmed_blobs::confirm_periodically(self.clone()).boxed(),
-            self.0.disk_probe.clone().probe_periodically().boxed(),
             clock::run_stopwatch(self.clone()).boxed(),
         ];
         tasks.into_iter().chain(bucket::list_tasks(self)).collect()
     }
 
-    /// Starts task `index` of [`Self::create_tasks`] again whenever it meets an unreadable page of the catalog.
-    async fn run_task(self, index: usize) {
-        while let Err(error) = catch_async_read_error(self.create_tasks().swap_remove(index)).await
+    /// Starts task `index` of `create_tasks` again whenever it meets an unreadable page of the catalog.
+    async fn run_task(self, create_tasks: TaskFactory, index: usize) {
+        while let Err(error) = catch_async_read_error(create_tasks(&self).swap_remove(index)).await
         {
             tracing::warn!("restarting a background task: {error}");
             sleep(TASK_RESTART_DELAY).await;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint, Role,
     rpc::{Client, Limits, Route, Routes, Rpc},
-    spawn_supervised,
+    spawn_periodic,
 };
 use tokio::time::{sleep, timeout};
 
@@ -109,7 +109,7 @@ impl Admission {
     /// Returns the route on which the replaced processes of the origin `own_name` report.
     pub(crate) fn accept_predecessors(&self, own_name: String) -> Routes {
         let origin = self.origin.clone();
-        spawn_supervised(async move {
+        spawn_periodic(async move {
             loop {
                 splitkey_link::wait_for_tick(IDLE_REPORT_INTERVAL).await;
                 origin.budgets.lock().update_held_amounts(Instant::now());

@@ -78,7 +78,7 @@ impl Ledger {
         });
         ledger.merge_counts();
         let saver = ledger.clone();
-        splitkey_link::spawn_supervised(async move {
+        splitkey_link::spawn_periodic(async move {
             loop {
                 let earliest_time = tokio::time::Instant::now() + MIN_SAVE_INTERVAL;
                 tokio::select! {

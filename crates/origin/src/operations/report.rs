@@ -61,7 +61,7 @@ impl Reporter {
     pub fn start(self) -> prometheus::Result<Routes> {
         let reporter = Arc::new(self);
         reporter.clone().start_sampling()?;
-        splitkey_link::spawn_supervised(reporter.clone().exchange_periodically());
+        splitkey_link::spawn_periodic(reporter.clone().exchange_periodically());
         let (health_reporter, request_archive) = (reporter.clone(), reporter.archive.clone());
         let (evidence_reporter, archive) = (reporter.clone(), reporter.archive.clone());
         let replicator = reporter.replicator.clone();
@@ -111,7 +111,7 @@ impl Reporter {
             "Voters in this origin's view of the cluster, whether or not they run."
         )?;
         let mut evidence_metrics = EvidenceMetrics::register()?;
-        splitkey_link::spawn_supervised(async move {
+        splitkey_link::spawn_periodic(async move {
             let (mut previous_time, mut has_joined) = (None, false);
             loop {
                 let edges = self.list_edges();
@@ -249,11 +249,15 @@ impl Reporter {
             let report = self.client.invoke(GetReport, peer, &()).await?;
             self.archive.add_edges(&report.edges, SystemTime::now());
         }
-        if let Ok(history) = self.client.invoke(GetRateHistory, peer, &()).await {
+        let (history, health) = tokio::join!(
+            self.client.invoke(GetRateHistory, peer, &()),
+            self.client.invoke(GetHealth, peer, &())
+        );
+        if let Ok(history) = history {
             self.archive.history.lock().merge_copy(&history);
         }
         // What the peer cannot fetch may be missing here too, unnoticed until the next audit.
-        if let Ok(health) = self.client.invoke(GetHealth, peer, &()).await {
+        if let Ok(health) = health {
             let blobs = health.unrepaired.paths.into_keys().collect();
             self.replicator.check_presence(blobs).await;
         }

@@ -86,14 +86,28 @@ impl Revocations {
         // The snapshot may have been loaded already, and a restored one is all that has its keys.
         states.mark_changed();
         let mut is_stored = stored_text == format_list(&keys);
-        splitkey_link::spawn_supervised(async move {
+        let mut applied_states = states.clone();
+        // It does not wait for the file.
+        let apply_revocations = async move {
+            loop {
+                let state = applied_states.borrow_and_update().clone();
+                let keys = state.get_revoked_edges();
+                if !keys.is_subset(&credentials.subscribe_revocations().borrow()) {
+                    credentials.add_revocations(keys.iter().cloned());
+                }
+                drop(state);
+                if applied_states.changed().await.is_err() {
+                    return;
+                }
+            }
+        };
+        let store_revocations = async move {
             while states.changed().await.is_ok() {
                 let state = states.borrow_and_update().clone();
                 if is_stored && state.get_revoked_edges().is_subset(&keys) {
                     continue;
                 }
                 keys.extend(state.get_revoked_edges().iter().cloned());
-                credentials.add_revocations(keys.iter().cloned());
                 // The file outlives the catalog, and a rehearsal must leave nothing for the site.
                 if (state.get_cluster_identity()).is_some_and(|identity| identity.is_rehearsal) {
                     continue;
@@ -112,6 +126,9 @@ impl Revocations {
                     |error: &_| tracing::warn!("cannot write {}: {error}", path.display());
                 is_stored = store.await.inspect_err(report_error).is_ok();
             }
+        };
+        splitkey_link::spawn_supervised(async {
+            tokio::join!(biased; apply_revocations, store_revocations);
         });
         Ok(revocations)
     }
@@ -134,16 +151,13 @@ impl Revocations {
     }
 
     /// Aborts the task that serves a connection once its peer is revoked, or its CA is dropped.
-    pub fn watch_connection(&self, peer: PeerIdentity, task: JoinHandle<impl Send + 'static>) {
-        let revocations = self.clone();
+    pub fn watch_connection(&self, peer: PeerIdentity, mut task: JoinHandle<impl Send + 'static>) {
+        let credentials = self.credentials.clone();
         splitkey_link::spawn_supervised(async move {
-            while !task.is_finished()
-                && !revocations.is_revoked(&peer)
-                && revocations.credentials.trusts_issuer(&peer)
-            {
-                splitkey_link::wait_for_tick(CHECK_INTERVAL).await;
+            tokio::select! {
+                _ = &mut task => {}
+                () = credentials.wait_for_refusal(&peer) => task.abort(),
             }
-            task.abort();
         });
     }
 }

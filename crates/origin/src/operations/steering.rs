@@ -20,7 +20,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 pub(super) fn create_routes(catalog: &Catalog, admission: Admission) -> Routes {
     let (views, addresses) = (catalog.subscribe_cluster(), Arc::<AddressCache>::default());
     let followed_addresses = addresses.clone();
-    splitkey_link::spawn_supervised(async move {
+    splitkey_link::spawn_periodic(async move {
         let list_members = || {
             let view = views.borrow();
             Vec::from_iter(view.members.iter().map(|member| member.endpoint.clone()))
