@@ -6,6 +6,8 @@ use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 
 pub(super) const HEARTBEATS_PER_TIMEOUT: u32 = 5;
+/// The most that a leader of any configuration adds to the time between a learner's heartbeats.
+pub(super) const MAX_LEARNER_PAUSE: Duration = Duration::from_millis(450);
 /// The pages of one lookup must fit together.
 const MIN_CATALOG_CACHE_SIZE: ByteSize = ByteSize::kib(64);
 /// How long a request waits for a leader that has accepted it.
@@ -65,6 +67,11 @@ impl Default for ConsensusConfig {
 impl ConsensusConfig {
     pub(super) fn get_heartbeat_interval(&self) -> Duration {
         self.election_timeout / HEARTBEATS_PER_TIMEOUT
+    }
+
+    /// Leaves an idle learner one heartbeat in each election timeout.
+    pub(super) fn get_learner_pause(&self) -> Duration {
+        MAX_LEARNER_PAUSE.min(self.election_timeout - self.get_heartbeat_interval() / 2)
     }
 
     /// Limits a connection attempt or a request that needs no disk write.

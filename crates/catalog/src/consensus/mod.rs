@@ -17,6 +17,7 @@ mod types;
 
 // The disk, the network and the read barrier.
 mod barrier;
+mod learner_heartbeats;
 mod network;
 mod silence;
 mod snapshot_transfer;

@@ -25,6 +25,7 @@ use splitkey_link::Endpoint;
 
 use super::{
     errors::Reply,
+    learner_heartbeats::{AcceptedHeartbeat, HeartbeatFilter},
     messages::{IncarnationRequest, Request},
     position::SharedPosition,
     snapshot_transfer::{guard_transfer, send_state},
@@ -73,6 +74,7 @@ impl From<AppendReply> for AppendResult<Types> {
 pub struct Network {
     pub transport: Arc<Transport>,
     pub position: SharedPosition,
+    pub heartbeat_filter: HeartbeatFilter,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -84,6 +86,7 @@ impl RaftNetworkFactory<Types> for Network {
             node_id,
             endpoint: member.endpoint.clone(),
             append_timeout: self.transport.get_request_timeout(),
+            accepted_heartbeat: None,
         }
     }
 }
@@ -95,6 +98,7 @@ pub struct PeerClient {
     /// Doubles when entries time out on an established connection, so that a broken connection is
     /// detected quickly and a slow disk or link still makes progress.
     append_timeout: Duration,
+    accepted_heartbeat: Option<AcceptedHeartbeat>,
 }
 
 fn convert_error(error: anyhow::Error) -> Unreachable<Types> {
@@ -142,6 +146,8 @@ struct AppendPipeline<'a> {
     /// Held while any request is unanswered.
     connection: Option<Connection>,
     unanswered_count: usize,
+    /// openraft passes each heartbeat as a stream of one request.
+    is_heartbeat: bool,
 }
 
 impl AppendPipeline<'_> {
@@ -167,18 +173,31 @@ impl AppendPipeline<'_> {
             self.client.network.transport.clone(),
             self.client.append_timeout,
         );
+        let mut idle_heartbeat = None;
         let (mut next_request, mut stream) = match self.connection.take() {
             Some(stream) => (None, stream),
-            None => match self.requests.next().await {
-                None => return Ok(None),
-                Some(request) if *transport.suspended_vote.lock() == Some(request.vote) => {
+            None => {
+                let Some(request) = self.requests.next().await else {
+                    return Ok(None);
+                };
+                let accepted = self.client.accepted_heartbeat.take();
+                if *transport.suspended_vote.lock() == Some(request.vote) {
                     anyhow::bail!("this leader has lost its quorum")
                 }
-                request => (
-                    request,
-                    transport.acquire_connection(&self.client.endpoint).await?,
-                ),
-            },
+                if self.is_heartbeat {
+                    let filter = &self.client.network.heartbeat_filter;
+                    idle_heartbeat = filter.classify_request(self.client.node_id, &request);
+                }
+                if let Some(mut accepted) = accepted {
+                    if accepted.is_repeated_by(idle_heartbeat) {
+                        self.client.accepted_heartbeat = Some(accepted);
+                        return Ok(Some(AppendReply::Accepted(request.prev_log_id)));
+                    }
+                    transport.release_connection(&self.client.endpoint, accepted.connection);
+                }
+                let stream = transport.acquire_connection(&self.client.endpoint).await?;
+                (Some(request), stream)
+            }
         };
         let start_time = Instant::now();
         let exchange = async {
@@ -201,8 +220,15 @@ impl AppendPipeline<'_> {
         let reply =
             result.inspect_err(|_| transport.close_idle_connections(&self.client.endpoint))?;
         self.unanswered_count -= 1;
-        match self.unanswered_count {
-            0 => transport.release_connection(&self.client.endpoint, stream),
+        match (self.unanswered_count, idle_heartbeat, &reply) {
+            (0, Some(heartbeat), Ok(AppendReply::Accepted(_))) => {
+                self.client.accepted_heartbeat = Some(AcceptedHeartbeat {
+                    heartbeat,
+                    expiry_time: start_time + self.client.network.heartbeat_filter.pause,
+                    connection: stream,
+                })
+            }
+            (0, ..) => transport.release_connection(&self.client.endpoint, stream),
             _ => self.connection = Some(stream),
         }
         Ok(Some(reply?))
@@ -233,6 +259,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         Requests: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let pipeline = AppendPipeline {
+            is_heartbeat: requests.size_hint().1 == Some(1),
             client: self,
             requests: requests.fuse().boxed(),
             connection: None,
@@ -306,6 +333,11 @@ mod tests {
         let mut network = Network {
             transport: Arc::new(Transport::new(credentials.clone(), Vec::new(), lifetime)),
             position: SharedPosition::default(),
+            heartbeat_filter: HeartbeatFilter {
+                states: tokio::sync::watch::channel(Arc::default()).1,
+                position: SharedPosition::default(),
+                pause: Duration::ZERO,
+            },
         };
         let mut applied = Applied::default();
         for index in 0..SNAPSHOT_LENGTH >> 16 {

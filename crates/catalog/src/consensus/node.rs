@@ -18,8 +18,9 @@ use tokio::{
 use super::{
     barrier::Barrier,
     blob_check::BlobCheck,
-    config::{ConsensusConfig, build_raft_config},
+    config::{ConsensusConfig, MAX_LEARNER_PAUSE, build_raft_config},
     errors::Unavailable,
+    learner_heartbeats::HeartbeatFilter,
     network::Network,
     position::{Position, SharedPosition},
     replacement::ReplacementEvidence,
@@ -166,8 +167,17 @@ impl Node {
         self.raft.lock().clone()
     }
 
+    /// Returns the election timeout, plus the time for which a leader omits a learner's heartbeats.
+    pub fn get_contact_timeout(&self, metrics: &RaftMetrics) -> Duration {
+        let mut voter_ids = metrics.membership_config.voter_ids();
+        match metrics.state.is_leader() || voter_ids.any(|voter| voter == metrics.id) {
+            true => self.get_election_timeout(),
+            false => self.get_election_timeout() + MAX_LEARNER_PAUSE,
+        }
+    }
+
     /// Returns the leader, if it was in contact with this origin or, being this origin, with a
-    /// quorum within the election timeout.
+    /// quorum within [`Self::get_contact_timeout`].
     pub fn find_leader(&self) -> Option<Endpoint> {
         let receiver = self.get_raft()?.metrics();
         let metrics = receiver.borrow_watched();
@@ -179,7 +189,7 @@ impl Node {
         let leader = metrics
             .membership_config
             .get_node(&metrics.current_leader?)?;
-        (contact_time.is_some_and(|time| time.elapsed() < self.get_election_timeout())
+        (contact_time.is_some_and(|time| time.elapsed() < self.get_contact_timeout(&metrics))
             || is_sole_voter())
         .then(|| leader.endpoint.clone())
     }
@@ -311,6 +321,11 @@ impl Node {
         let network = Network {
             transport: self.transport.clone(),
             position: self.position.clone(),
+            heartbeat_filter: HeartbeatFilter {
+                states: self.storage.state.subscribe_applied(),
+                position: self.position.clone(),
+                pause: self.config.get_learner_pause(),
+            },
         };
         let state_machine = self.storage.state.acquire_state_machine().await;
         let log = self.storage.log.clone();

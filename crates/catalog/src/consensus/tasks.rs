@@ -152,9 +152,17 @@ impl Node {
         };
         let mut roles = raft.server_metrics();
         drop(roles.borrow_and_update());
-        let contact_time = raft.metrics().borrow_watched().last_leader_contact;
-        let remaining = (contact_time.filter(|_| !raft.is_leader()))
-            .and_then(|time| self.get_election_timeout().checked_sub(time.elapsed()));
+        let remaining = {
+            let receiver = raft.metrics();
+            let metrics = receiver.borrow_watched();
+            (metrics
+                .last_leader_contact
+                .filter(|_| !metrics.state.is_leader()))
+            .and_then(|time| {
+                self.get_contact_timeout(&metrics)
+                    .checked_sub(time.elapsed())
+            })
+        };
         drop(raft);
         if let Some(remaining) = remaining
             && let Ok(Ok(())) | Err(_) = timeout(remaining, roles.changed()).await

@@ -112,7 +112,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     /// Returns false if the peer has sent a message or closed the connection.
-    fn is_idle(&mut self) -> bool {
+    pub fn is_idle(&mut self) -> bool {
         self.0.next().now_or_never().is_none()
     }
 

@@ -54,6 +54,9 @@ impl Drop for Replica {
 /// The pairs (sender, receiver) whose bytes are held back.
 type BlockedLinks = Vec<(usize, usize)>;
 
+/// How often each pair's (sender, receiver) proxies have read bytes.
+type ChunkCounts = Arc<parking_lot::Mutex<BTreeMap<(usize, usize), usize>>>;
+
 pub struct Cluster {
     pub config: ConsensusConfig,
     pub endpoints: Vec<Endpoint>,
@@ -66,6 +69,7 @@ pub struct Cluster {
     replicas: Vec<Option<Replica>>,
     peer_lists: Vec<Vec<Endpoint>>,
     blocked_links: watch::Sender<BlockedLinks>,
+    chunk_counts: ChunkCounts,
     authority: Authority,
     directory: tempfile::TempDir,
     _handle_reservations: Vec<TcpSocket>,
@@ -113,7 +117,7 @@ impl Cluster {
             });
             sockets.push(socket);
         }
-        let blocked_links = watch::Sender::default();
+        let (blocked_links, chunk_counts) = (watch::Sender::default(), ChunkCounts::default());
         let mut peer_lists = vec![endpoints.clone(); count];
         for (source, peers) in peer_lists.iter_mut().enumerate() {
             for (target, peer) in peers
@@ -127,6 +131,7 @@ impl Cluster {
                         target,
                         delay: time / 2,
                         blocked_links: blocked_links.subscribe(),
+                        chunk_counts: chunk_counts.clone(),
                     };
                     peer.address = link.start_proxy(peer.address.clone()).await;
                 }
@@ -143,6 +148,7 @@ impl Cluster {
             replicas: (0..count).map(|_| None).collect(),
             peer_lists,
             blocked_links,
+            chunk_counts,
             authority,
             directory: tempfile::tempdir().unwrap(),
             _handle_reservations: sockets,
@@ -247,6 +253,12 @@ impl Cluster {
 
     pub fn block_links(&self, links: impl IntoIterator<Item = (usize, usize)>) {
         self.blocked_links.send_replace(links.into_iter().collect());
+    }
+
+    /// Counts the messages that a proxy has carried, or fewer if several arrived together.
+    pub fn count_messages(&self, source: usize, target: usize) -> usize {
+        let counts = self.chunk_counts.lock();
+        counts.get(&(source, target)).copied().unwrap_or(0)
     }
 
     pub fn erase_disk(&self, index: usize) {
@@ -386,6 +398,7 @@ struct Link {
     target: usize,
     delay: Duration,
     blocked_links: watch::Receiver<BlockedLinks>,
+    chunk_counts: ChunkCounts,
 }
 
 impl Link {
@@ -431,6 +444,7 @@ impl Link {
         let read_chunks = async move {
             let mut buffer = vec![0; 64 << 10];
             while let Ok(length @ 1..) = input.read(&mut buffer).await {
+                *(self.chunk_counts.lock().entry((self.source, self.target))).or_default() += 1;
                 let _ = sender.send((Instant::now() + self.delay, buffer[..length].to_vec()));
             }
             Ok(())

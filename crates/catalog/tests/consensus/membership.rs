@@ -85,6 +85,40 @@ async fn learners_replace_removed_and_lost_voters() {
     cluster.assert_key_everywhere("a").await;
 }
 
+#[tokio::test]
+async fn idle_learner_gets_fewer_heartbeats_and_still_follows_its_leader() {
+    const LEARNER: usize = 5;
+    let mut cluster = Cluster::start_bootstrapped(6).await;
+    wait_for_voters(&cluster, &[0, 1, 2, 3, 4]).await;
+    let mut views = cluster.get_catalog(LEARNER).subscribe_cluster();
+    wait_until(
+        "the learner keeps its leader on half of a voter's messages",
+        async || {
+            let leader = cluster.find_leader().await;
+            let count_messages =
+                || [(leader + 1) % 5, LEARNER].map(|target| cluster.count_messages(leader, target));
+            let (has_leader, initial) =
+                (views.borrow_and_update().leader.is_some(), count_messages());
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            let [voter_count, learner_count] =
+                [0, 1].map(|index| count_messages()[index] - initial[index]);
+            has_leader && !views.has_changed().unwrap() && 2 * learner_count < voter_count
+        },
+    )
+    .await;
+
+    cluster.block_links((0..5).map(|voter| (voter, LEARNER)));
+    wait_until("the learner has no leader", async || {
+        views.borrow().leader.is_none()
+    })
+    .await;
+    cluster.block_links([]);
+    cluster.write_key(LEARNER, "a").await;
+    cluster.stop_origins([LEARNER]).await;
+    cluster.start_origins([LEARNER]).await;
+    cluster.assert_key_everywhere("a").await;
+}
+
 /// The running origins read their configuration files before the removal.
 #[tokio::test]
 async fn recovery_does_not_wait_for_a_removed_origin() {

@@ -399,7 +399,12 @@ impl Node {
             get_newest_members(membership)
                 .into_values()
                 .map(async |(node_id, member)| {
-                    let mut health = self.get_health(metrics, node_id, member_timeout);
+                    // A learner's silence may have begun that much earlier.
+                    let timeout = match membership.voter_ids().any(|voter| voter == node_id) {
+                        true => member_timeout,
+                        false => member_timeout - self.config.get_learner_pause(),
+                    };
+                    let mut health = self.get_health(metrics, node_id, timeout);
                     let mut region = known_regions.get(&node_id).cloned();
                     if health == Health::CaughtUp && region.is_none() {
                         let report = self.fetch_report(&member.endpoint).await.ok();
