@@ -47,6 +47,8 @@ pub enum Scope {
 pub enum Verdict {
     ProvenByMajority,
     ProvenByGroup,
+    /// By a majority that consists of members of the read group.
+    ProvenByRegionalMajority,
     TimedOut,
 }
 
@@ -101,6 +103,8 @@ impl<Waiter> Default for Batch<Waiter> {
 
 struct Round<Waiter> {
     scope: Scope,
+    /// Whether it began by asking only members of the read group.
+    is_regional: bool,
     /// Replies to this probe and to later ones were sampled after all waiters arrived.
     sequence: u64,
     start_time: Instant,
@@ -370,21 +374,28 @@ impl<Waiter> Driver<Waiter> {
 
     fn start_round(&mut self, scope: Scope, batch: Batch<Waiter>, local: LocalState, now: Instant) {
         let (mut peers, mut latency) = self.select_majority(now);
+        let is_write_pending = local.position.last_log_id > local.position.committed;
+        let mut is_regional = false;
         if let Some(group_latency) = self.estimate_group_latency(now)
             && scope == Scope::Responses
             && group_latency <= latency + HEDGE_MARGIN
             && local.read_groups.get_open_prepare().is_none()
             && self.has_valid_lease(local, now)
         {
-            peers = self.select_peers(|peer| peer.group_member_id.is_some());
-            latency = group_latency;
-        } else if local.position.last_log_id > local.position.committed {
+            let members = self.select_peers(|peer| peer.group_member_id.is_some());
+            // A majority within the group takes fewer probes, but a write would delay its proof.
+            if is_write_pending || !peers.iter().all(|peer| members.contains(peer)) {
+                (peers, latency) = (members, group_latency);
+            }
+            is_regional = true;
+        } else if is_write_pending {
             // During a write, the proof needs the leader's position.
             peers = self.select_peers(|peer| peer.is_voter);
         }
         self.sequence += 1;
         self.rounds.push_back(Round {
             scope,
+            is_regional,
             sequence: self.sequence,
             start_time: now,
             lease_start_time: now + self.suspended_duration,
@@ -471,10 +482,13 @@ impl<Waiter> Driver<Waiter> {
     }
 
     /// Returns the round's number of requests.
-    fn finish_round(&mut self, index: usize, verdict: Verdict) -> usize {
+    fn finish_round(&mut self, index: usize, mut verdict: Verdict) -> usize {
         let round = self.rounds.remove(index).expect("the round exists");
         if verdict == Verdict::ProvenByMajority {
             self.lease_start_time = self.lease_start_time.max(Some(round.lease_start_time));
+            if round.is_regional && round.awaited_peers.is_some_and(|peers| peers.is_empty()) {
+                verdict = Verdict::ProvenByRegionalMajority;
+            }
         }
         if !round.batch.waiters.is_empty() {
             (self.actions).push(Action::FinishRound(round.batch.waiters, verdict));

@@ -283,7 +283,9 @@ impl Barrier {
             METRICS.barrier_rounds.inc();
             match verdict {
                 Verdict::ProvenByMajority => {}
-                Verdict::ProvenByGroup => METRICS.regional_barriers.inc(),
+                Verdict::ProvenByGroup | Verdict::ProvenByRegionalMajority => {
+                    METRICS.regional_barriers.inc()
+                }
                 Verdict::TimedOut => METRICS.barrier_timeouts.inc(),
             }
             for waiter in waiters {

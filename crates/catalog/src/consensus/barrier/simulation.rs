@@ -26,6 +26,8 @@ const STEP: Duration = Duration::from_micros(250);
 /// From origin 0, in milliseconds.
 const ROUND_TRIPS: [u32; 6] = [0, 90, 100, 140, 180, 2];
 const NEIGHBOR: usize = 5;
+/// It includes the nearest majority.
+const LARGE_GROUP: [usize; 4] = [0, 1, 2, NEIGHBOR];
 const MAJORITY_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 enum Message {
@@ -52,6 +54,8 @@ struct Simulation {
     /// The last index of each origin's log, which it reports as committed too.
     last_indexes: [usize; 6],
     silent_origins: BTreeSet<usize>,
+    /// These peers have one more entry, which is not committed.
+    uncommitted_origins: BTreeSet<usize>,
     /// It answers only in the last 30 ms of each 300 ms since the given time.
     starved_origin: Option<(usize, Instant)>,
     slow_peers: Vec<String>,
@@ -92,12 +96,16 @@ fn create_position(origin: usize, last_indexes: &[usize]) -> Position {
 }
 
 fn create_layout(lease: Option<Duration>) -> GroupLayout {
-    let members = [0, NEIGHBOR].map(|origin| GroupMember {
+    create_group(&[0, NEIGHBOR], lease)
+}
+
+fn create_group(origins: &[usize], lease: Option<Duration>) -> GroupLayout {
+    let members = origins.iter().map(|&origin| GroupMember {
         node_id: origin as u64,
         endpoint: create_endpoint(origin),
     });
     GroupLayout {
-        groups: [("near".into(), members.into())].into(),
+        groups: [("near".into(), members.collect())].into(),
         lease,
     }
 }
@@ -137,6 +145,7 @@ impl Simulation {
             applied_index: 0,
             last_indexes: [0; 6],
             silent_origins: BTreeSet::new(),
+            uncommitted_origins: BTreeSet::new(),
             starved_origin: None,
             slow_peers: Vec::new(),
             messages: BTreeMap::new(),
@@ -213,7 +222,10 @@ impl Simulation {
                     Message::Connection => self.driver.handle_connection(origin - 1, self.now),
                     _ if self.silent_origins.contains(&origin) => {}
                     Message::Probe(sequence) => {
-                        let position = create_position(origin, &self.last_indexes);
+                        let mut position = create_position(origin, &self.last_indexes);
+                        if self.uncommitted_origins.contains(&origin) {
+                            position.last_log_id = create_log_id(self.last_indexes[origin] + 1);
+                        }
                         self.send_message(origin, Message::Reply(sequence, position));
                     }
                     Message::Reply(sequence, position) => {
@@ -320,6 +332,28 @@ fn read_group_answers_requests_but_not_administrative_reads() {
 }
 
 #[test]
+fn majority_within_the_group_spares_its_other_members_except_during_a_write() {
+    let mut simulation = Simulation::start(create_group(&LARGE_GROUP, None));
+    let (duration, mut verdicts) = simulation.measure_calls(Scope::Responses);
+    assert!(
+        duration <= MAJORITY_ROUND_TRIP + BATCHING_DELAY,
+        "{duration:?}"
+    );
+    // The periodic probe of every peer completes the group's proof.
+    verdicts.retain(|verdict| *verdict != Verdict::ProvenByGroup);
+    verdicts.dedup();
+    assert_eq!(verdicts, [Verdict::ProvenByRegionalMajority]);
+    assert_eq!(simulation.probe_counts[3..], [3, 3, 3]);
+
+    // Origin 0 never learns of this entry.
+    simulation.uncommitted_origins.extend([1, 2]);
+    let (duration, verdicts) = simulation.measure_calls(Scope::Responses);
+    let max_duration = MAJORITY_ROUND_TRIP + ROUND_TRIPS[NEIGHBOR] * MILLISECOND + BATCHING_DELAY;
+    assert!(duration <= max_duration, "{duration:?}");
+    assert_eq!(verdicts, [Verdict::ProvenByGroup]);
+}
+
+#[test]
 fn open_prepare_or_silent_member_costs_one_round_trip_to_the_majority() {
     for is_member_silent in [false, true] {
         let mut simulation = Simulation::start(create_layout(None));
@@ -399,10 +433,13 @@ fn calls_during_a_blackout_finish_a_round_trip_after_it() {
 #[test]
 fn no_call_is_stale_or_lost_under_random_changes_and_partitions() {
     let mut verdicts = Vec::new();
-    for seed in 0..20 {
+    for seed in 0..30 {
         let (mut random, mut simulation) = (
             StdRng::seed_from_u64(seed),
-            Simulation::start(create_layout(None)),
+            Simulation::start(match seed {
+                ..20 => create_layout(None),
+                _ => create_group(&LARGE_GROUP, None),
+            }),
         );
         let mut call_count = 0;
         for _ in 0..2000 {
@@ -440,6 +477,7 @@ fn no_call_is_stale_or_lost_under_random_changes_and_partitions() {
     for verdict in [
         Verdict::ProvenByGroup,
         Verdict::ProvenByMajority,
+        Verdict::ProvenByRegionalMajority,
         Verdict::TimedOut,
     ] {
         assert!(
