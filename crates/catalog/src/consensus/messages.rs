@@ -38,11 +38,10 @@ pub enum Request {
     GetTime,
     /// Returns whether the origin knows this revocation key as revoked.
     CheckRevocation(String),
-    /// Only release 0.4.0 sends it. The reply is `false`.
-    HasSeenOtherCluster,
-    /// Returns the identity on the origin's disk. Release 0.4.0 closes the connection at this request.
+    Reserved13(Reserved),
+    /// Returns the identity on the origin's disk.
     GetClusterIdentity,
-    /// After the reply, the connection carries only the barrier's frames. Release 0.4.0 closes it at this request.
+    /// After the reply, the connection carries only the barrier's frames.
     ServeBarrier,
     /// Tells the leader which peers answer the sender late. Since catalog format 7.
     ReportSlowPeers(PeerDelays),

@@ -19,8 +19,8 @@ pub struct Position {
     /// The last entry that it has applied, has acknowledged for its read group or, as the leader,
     /// has let another node apply.
     pub committed: Option<LogId>,
-    /// The last entry that it has acknowledged for its read group. Release 0.4.0 lacks this field, so it
-    /// travels beside the others.
+    /// The last entry that it has acknowledged for its read group. Only the barrier's replies carry it,
+    /// beside the other fields.
     #[serde(skip)]
     pub acknowledged: Option<LogId>,
 }

@@ -100,7 +100,6 @@ impl Node {
                 }
                 Request::GetLatestFormat => send_reply(output, Ok(FormatVersion::LATEST)).await?,
                 Request::GetTime => send_reply(output, read_unix_time()).await?,
-                Request::HasSeenOtherCluster => send_reply(output, Ok(false)).await?,
                 Request::GetClusterIdentity => {
                     send_reply(output, Ok(self.find_stored_identity())).await?
                 }

@@ -5,7 +5,7 @@ use std::{collections::HashMap, io, os::fd::OwnedFd, time::Duration};
 
 use anyhow::{Context, anyhow};
 use backon::{ConstantBuilder, Retryable};
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt};
 use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
@@ -16,7 +16,7 @@ use tokio::{
     sync::Notify,
     time::Instant,
 };
-use tokio_util::codec::{Decoder, Encoder, Framed, LengthDelimitedCodec};
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use super::{
     encoding::{MAX_COMMAND_LENGTH, decode_message, encode_message},
@@ -48,33 +48,6 @@ fn encode_payload(message: &impl Serialize) -> Bytes {
     let payload = encode_message(message);
     (METRICS.sent_bytes).inc_by((LENGTH_PREFIX_SIZE + payload.len()) as u64);
     payload.into()
-}
-
-/// Returns `message` with its length prefix, for a socket that tokio does not own.
-pub fn frame_message(message: &impl Serialize) -> io::Result<BytesMut> {
-    let mut frame = BytesMut::new();
-    create_codec().encode(encode_payload(message), &mut frame)?;
-    Ok(frame)
-}
-
-/// Decodes the input of a socket that tokio does not own.
-pub struct MessageCodec(LengthDelimitedCodec);
-
-impl Default for MessageCodec {
-    fn default() -> Self {
-        Self(create_codec())
-    }
-}
-
-impl MessageCodec {
-    /// Removes the first message from `input`, if it is complete.
-    pub fn take_message<T: DeserializeOwned>(
-        &mut self,
-        input: &mut BytesMut,
-    ) -> io::Result<Option<T>> {
-        let payload = self.0.decode(input)?;
-        payload.map(|payload| decode_message(&payload)).transpose()
-    }
 }
 
 /// Ends the I/O that another thread does on a socket.

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use backon::{ExponentialBuilder, Retryable};
 use bytes::{Buf, BytesMut};
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
@@ -23,10 +23,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::frames::{EXPORTER_LABEL, REPLY_LENGTH, open_reply, seal_probe};
 use crate::consensus::{
-    errors::Reply,
     messages::Request,
     position::Position,
-    transport::{MessageCodec, Transport, frame_message, run_with_timeout},
+    transport::{Transport, run_with_timeout},
 };
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,9 +37,7 @@ pub struct Connection {
     stream: RelayStream,
     input: BytesMut,
     unanswered_sequences: VecDeque<u64>,
-    /// `None` for release 0.4.0, which takes `GetPosition` in the TLS session.
-    cipher: Option<MessageCipher>,
-    codec: MessageCodec,
+    cipher: MessageCipher,
     /// Dropping it makes the peer's task connect again.
     _close_signal: oneshot::Sender<()>,
 }
@@ -61,21 +58,13 @@ impl Connection {
 
     fn send_probe(&mut self, sequence: u64) -> anyhow::Result<()> {
         self.unanswered_sequences.push_back(sequence);
-        if let Some(cipher) = &mut self.cipher {
-            return Ok(self.stream.get_socket()?.write_all(&seal_probe(cipher))?);
-        }
-        self.stream
-            .enqueue(&frame_message(&Request::GetPosition)?)?;
-        ensure!(self.stream.flush()?, "the socket's send buffer is full");
-        Ok(())
+        let probe = seal_probe(&mut self.cipher);
+        Ok(self.stream.get_socket()?.write_all(&probe)?)
     }
 
     /// Reads once, and returns whether the socket may hold more.
     fn receive_input(&mut self) -> io::Result<bool> {
         let mut scratch = [0; 4 * REPLY_LENGTH];
-        if self.cipher.is_none() {
-            return self.stream.receive(&mut scratch, &mut self.input);
-        }
         let length = match self.stream.get_socket()?.read(&mut scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -86,19 +75,11 @@ impl Connection {
     }
 
     fn take_reply(&mut self) -> anyhow::Result<Option<Position>> {
-        let Some(cipher) = &mut self.cipher else {
-            let reply: Option<Reply<Position>> = self.codec.take_message(&mut self.input)?;
-            // Release 0.4.0 counts what it has acknowledged as committed.
-            return Ok(reply.transpose()?.map(|position| Position {
-                acknowledged: position.committed,
-                ..position
-            }));
-        };
         let Some(&reply) = self.input.first_chunk() else {
             return Ok(None);
         };
         self.input.advance(REPLY_LENGTH);
-        Ok(Some(open_reply(cipher, reply)?))
+        Ok(Some(open_reply(&mut self.cipher, reply)?))
     }
 
     fn read_replies(
@@ -131,17 +112,12 @@ async fn maintain_connection(
         let mut connection = transport.connect(&endpoint).await?;
         let request_responder = async {
             connection.send_message(&Request::ServeBarrier).await?;
-            Ok(connection.receive_reply::<()>().await.is_ok())
+            connection.receive_reply::<()>().await
         };
-        let has_responder =
-            run_with_timeout(transport.get_request_timeout(), request_responder).await?;
-        if !has_responder {
-            // Release 0.4.0 has closed it. That answers probes on any connection.
-            connection = transport.connect(&endpoint).await?;
-        }
+        run_with_timeout(transport.get_request_timeout(), request_responder).await?;
         let stream = RelayStream::from_client(connection.into_inner())?;
-        let cipher = has_responder.then(|| stream.export_cipher(EXPORTER_LABEL));
-        anyhow::Ok((stream, cipher.transpose()?))
+        let cipher = stream.export_cipher(EXPORTER_LABEL)?;
+        anyhow::Ok((stream, cipher))
     };
     while let Ok((stream, cipher)) = connect.retry(backoff).await {
         let (close_signal, closed) = oneshot::channel();
@@ -149,7 +125,6 @@ async fn maintain_connection(
             stream,
             endpoint: endpoint.clone(),
             input: BytesMut::new(),
-            codec: MessageCodec::default(),
             unanswered_sequences: VecDeque::new(),
             cipher,
             _close_signal: close_signal,

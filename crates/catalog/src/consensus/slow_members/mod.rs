@@ -14,7 +14,6 @@ use super::{
     node::Node,
     types::{RaftMetrics, get_name},
 };
-use crate::state::FormatVersion;
 
 /// A leader that gets no probe for this long can connect to the others, but they cannot connect to it.
 const MAX_TIME_WITHOUT_PROBES: Duration = Duration::from_secs(3);
@@ -27,25 +26,18 @@ impl Node {
             let delays = (slow_peers.wait_for(|delays| !delays.is_empty()).await)
                 .expect("`self` has the sender")
                 .clone();
-            let format = self
-                .storage
-                .state
-                .get_applied()
-                .catalog
-                .get_format_version();
             match self.find_leader() {
                 Some(leader) if leader.name == self.endpoint.name => {
                     self.record_delay_report(&leader.name, delays)
                 }
-                // Release 0.4.0 closes the connection at this request.
-                Some(leader) if format >= FormatVersion::SEVENTH => {
+                Some(leader) => {
                     let (request, timeout) = (
                         Request::ReportSlowPeers(delays),
                         self.transport.get_request_timeout(),
                     );
                     let _ = self.transport.call::<()>(&leader, &request, timeout).await;
                 }
-                _ => {}
+                None => {}
             }
             splitkey_link::wait_for_tick(REPORT_INTERVAL).await;
         }
