@@ -70,7 +70,6 @@ declare_rpcs! {
     "node-id": GetNodeId(()) -> NodeId;
     "recover-incarnation": RecoverIncarnation((NodeId, RecoveryOverride)) -> Recovered;
     "cancel": CancelRequest((RequestId, String)) -> ();
-    // Release 0.4.0 lacks these.
     "replace-site": ReplaceSite(u64) -> ClusterIdentity;
     "slow-origins": GetSlowOrigins(()) -> PeerDelays;
 }

@@ -1,6 +1,6 @@
 //! Entries of the replicated log and their outcomes.
 //!
-//! postcard encodes by position, and stored logs and publishers of release 0.4.0 use these types. So
+//! postcard encodes by position, and stored logs and publishers of release 0.5.0 use these types. So
 //! an enum only gains variants at its end, and no field changes.
 
 use std::{fmt, num::NonZeroU32, sync::Arc};

@@ -40,7 +40,7 @@ pub struct ClusterQuery {
 #[derive(Serialize, Deserialize)]
 pub struct ClusterReport {
     pub version: u64,
-    /// `None` until every member has been upgraded from release 0.4.0.
+    /// `None` before catalog format 7.
     pub checkpoint: Option<Checkpoint>,
     pub members: Vec<Endpoint>,
     pub revoked_origins: BTreeSet<String>,

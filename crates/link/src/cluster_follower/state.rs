@@ -165,7 +165,7 @@ impl FollowerState {
 
     /// Tells whether `reporter` may speak for the site. If the record has an identity, the origin checks that.
     fn is_entitled(&self, reporter: &str, report: &ClusterReport) -> bool {
-        // A cluster of release 0.4.0 can show nothing but its members.
+        // A cluster before catalog format 7 can show nothing but its members.
         let is_first_choice = match report.checkpoint {
             None if self.record.members.is_empty() => true,
             _ => report.is_default_site(&self.configured_origins),

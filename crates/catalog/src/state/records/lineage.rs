@@ -49,15 +49,6 @@ impl CatalogState {
         (self.records.skipped_generations.iter()).any(|skipped| skipped.contains(&number))
     }
 
-    /// Counts the skipped numbers between the generations `first` and `last`. A range that contains
-    /// `first` is left out, because `first` then belongs to a lost history.
-    pub fn count_skipped_generations(&self, first: u64, last: u64) -> u64 {
-        (self.records.skipped_generations.iter())
-            .filter(|skipped| first < skipped.start && skipped.end <= last)
-            .map(|skipped| skipped.end - skipped.start)
-            .sum()
-    }
-
     /// Tells whether `number` was given before the latest loss of history, even if no commit has followed that.
     pub fn precedes_history_loss(&self, number: u64) -> bool {
         number < self.site.min_date * MAX_GENERATIONS_PER_SECOND
