@@ -82,11 +82,11 @@ pub(super) fn list_private_directories(
     source: &LocalPaths,
 ) -> BTreeSet<CatalogPath> {
     let skipped = directories.iter().flat_map(|own| &own.skipped_children);
-    BTreeSet::from_iter(skipped.filter_map(|(path, reason)| {
-        (matches!(reason, SkipReason::Private | SkipReason::PrivateAndEmpty)
-            && source.read_metadata(path).is_ok_and(|own| own.is_dir()))
-        .then(|| path.clone())
-    }))
+    let private = skipped.filter(|(path, reason)| {
+        matches!(reason, SkipReason::Private | SkipReason::PrivateAndEmpty)
+            && source.read_metadata(path).is_ok_and(|own| own.is_dir())
+    });
+    private.map(|(path, _)| path.clone()).collect()
 }
 
 pub(super) struct WriteFilter {
@@ -164,11 +164,11 @@ impl Planner<'_> {
     }
 
     /// Returns those of `paths` that a command has written or removed since `generation`. Expiry does not count.
-    async fn select_changed_paths<'a>(
+    async fn select_changed_paths(
         self,
-        paths: &'a [CatalogPath],
+        paths: &[CatalogPath],
         generation: u64,
-    ) -> Result<Vec<&'a CatalogPath>> {
+    ) -> Result<Vec<&CatalogPath>> {
         let (earlier, current) = tokio::try_join!(
             self.session.get_entries(generation, paths),
             self.session.get_entries(self.generation, paths)
