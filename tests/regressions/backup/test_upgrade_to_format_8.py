@@ -56,7 +56,9 @@ def test_backups_from_each_stage_of_an_upgrade_restore(tmp_path, uses_bucket):
         run_checked(cluster, "block", NETWORK)
         if uses_bucket:
             assert wait_until(lambda: not server.find_keys(b"secret"), 60, 0.5)
-        load = BackgroundLoad(cluster, cluster.edges, {f"/{name}": own for name, own in FILES.items()}, 4, 0.02)
+        load = BackgroundLoad(
+            cluster, cluster.edges, {f"/{name}": own for name, own in FILES.items()}, 4, 0.02, is_wget=True
+        )
         publisher = threading.Thread(target=publish_continuously, daemon=True)
         publisher.start()
         back_up_site("previous")

@@ -103,9 +103,14 @@ async def fetch_paths(cluster, edge, files, paths, connection_count=8, depth=8, 
 
 
 class BackgroundLoad:
-    """Requests random paths and ranges of `files` on a thread until `stop_load`."""
+    """Requests random paths and ranges of `files` on a thread until `stop_load`.
 
-    def __init__(self, cluster, edges, files, connection_count=8, interval=0.0, range_fraction=0.3, timeout=20):
+    It repeats no request. With `is_wget` it says so, as wget does, and like wget reuses no connection whose end has arrived.
+    """
+
+    def __init__(
+        self, cluster, edges, files, connection_count=8, interval=0.0, range_fraction=0.3, timeout=20, is_wget=False
+    ):
         self.outcomes, self.is_running, self.max_latency = collections.Counter(), True, 0
         paths = list(files)
 
@@ -127,6 +132,10 @@ class BackgroundLoad:
                         min(len(content) - 1, start + random.choice([0, 100, 65535, 65536, 200_000, 300_000, 3 * MIB])),
                     )
                     headers = f"Range: bytes={byte_range[0]}-{byte_range[1]}\r\n"
+                if is_wget:
+                    headers += "User-Agent: Wget/1.21.3\r\n"
+                    if connection and connection.reader.at_eof():
+                        connection = connection.close()
                 try:
                     if not connection:
                         stage = "handshake"
