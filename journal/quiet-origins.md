@@ -61,6 +61,16 @@ No timer of a voter changed. `bench-failover kill pause blackout --origins 8 --t
 | After a pause | 0.05, 0.59 | 0.11, 0.67 |
 | Longest read gap after a kill; a pause; a blackout | 3.95, 0.28; 10.0, 0.87; 2.1, 2.9 | 1.07, 0.61; 7.8, 1.25; 4.6, 1.6 |
 
+Without clients or publishes, with eight origins on the six cores and both builds at once:
+
+| Seconds | Before | After |
+|---|---|---|
+| From a pause of the leader to the next leader | 0.45, 0.45, 0.39, 0.40, 0.44 | 0.38, 0.42, 0.44, 0.40, 0.44 |
+| From the start of a killed learner until it has a leader: median and range of 20 | 0.26 (0.13 to 0.52) | 0.28 (0.18 to 0.42) |
+
+In an earlier series of five, the new build's last learner had no leader after 10 s, and its log was not kept. Our script had not waited for the killed process to end. Without any wait,
+both builds exited at times with "a node is already running", which is the likely cause.
+
 ## Not kept
 
 **Rounds paced by the edges' distance** (`pacing-by-distance.patch`) started at most one round in a fifth of the nearest edge's round trip. We expected 250 rounds a second instead of 875. But daily traffic has only 220 to 280, because
