@@ -25,6 +25,8 @@ use crate::{
 const MAX_INDIVIDUAL_SYNCS: usize = 256;
 /// Concurrent `fsync` calls share journal commits.
 const SYNC_THREAD_COUNT: usize = 16;
+/// Starting a thread costs more CPU time than an `fsync` (journal/publish-cost.md).
+const MAX_SEQUENTIAL_SYNCS: usize = 4;
 
 impl BlobStore {
     /// Starts writing `blob`: write its content, call [`BlobWriter::finish`], then [`Self::commit`].
@@ -151,17 +153,14 @@ impl BlobStore {
 }
 
 pub(super) fn sync_paths<P: AsRef<Path> + Sync>(paths: &[P]) -> io::Result<()> {
+    let sync_chunk = |paths: &[P]| (paths.iter()).try_for_each(|path| File::open(path)?.sync_all());
+    if paths.len() <= MAX_SEQUENTIAL_SYNCS {
+        return sync_chunk(paths);
+    }
     std::thread::scope(|scope| {
         let threads: Vec<_> = paths
-            .chunks(paths.len().div_ceil(SYNC_THREAD_COUNT).max(1))
-            .map(|paths| {
-                let sync = move || {
-                    paths
-                        .iter()
-                        .try_for_each(|path| File::open(path)?.sync_all())
-                };
-                std::thread::Builder::new().spawn_scoped(scope, sync)
-            })
+            .chunks(paths.len().div_ceil(SYNC_THREAD_COUNT))
+            .map(|paths| std::thread::Builder::new().spawn_scoped(scope, move || sync_chunk(paths)))
             .collect::<io::Result<_>>()?;
         threads
             .into_iter()
