@@ -89,6 +89,16 @@ fn matches_btree_map_across_saves_restarts_and_collections() {
                 .map(|item| *item.key())
                 .eq(expected_keys)
         );
+        let get_changed_key = |pair: crate::ItemPair<u32, String>| {
+            let (key, old, new) = pair.as_parts();
+            (old != new).then_some(*key)
+        };
+        let changed_keys = Vec::from_iter(previous.zip_unshared(&map).filter_map(get_changed_key));
+        for start in changed_keys.iter().step_by(10).chain([&start]) {
+            let pairs = previous.zip_unshared_from(&map, Some(start));
+            let expected_keys = changed_keys.iter().copied().filter(|key| key >= start);
+            assert!(pairs.filter_map(get_changed_key).eq(expected_keys));
+        }
         for pair in previous.zip_unshared(&map) {
             let (key, old, new) = pair.as_parts();
             assert_eq!(patched.remove(key).as_ref(), old);

@@ -316,10 +316,9 @@ impl Directory {
                 node.get_modified(),
             )
         };
-        for pair in old.children.zip_unshared(&self.children) {
+        for pair in (old.children).zip_unshared_from(&self.children, after.first().copied()) {
             let (name, old_node, new_node) = pair.as_parts();
             let child_after = match after {
-                [first, ..] if name[..] < **first => continue,
                 [first, rest @ ..] if name[..] == **first => Some(rest),
                 _ => None,
             };

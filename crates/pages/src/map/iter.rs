@@ -81,8 +81,8 @@ impl<K: PageData + Ord, V: PageData> Iter<K, V> {
         }
     }
 
-    /// Skips the items up to and including `key`. No item may have been taken.
-    pub(super) fn skip_through<Q: Ord + ?Sized>(mut self, key: &Q) -> Self
+    /// Skips the items before `key`, and with `is_key_skipped` its own. No item may have been taken.
+    pub(super) fn skip_to<Q: Ord + ?Sized>(mut self, key: &Q, is_key_skipped: bool) -> Self
     where
         K: Borrow<Q>,
     {
@@ -93,7 +93,10 @@ impl<K: PageData + Ord, V: PageData> Iter<K, V> {
                     self.enter_child();
                 }
                 Page::Leaf(items) => {
-                    let skipped_count = items.partition_point(|item| item.0.borrow() <= key);
+                    let skipped_count = match search_entries(items, key) {
+                        Ok(index) => index + usize::from(is_key_skipped),
+                        Err(index) => index,
+                    };
                     self.skip_entries(skipped_count);
                     break;
                 }

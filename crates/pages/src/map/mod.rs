@@ -127,7 +127,7 @@ impl<K: PageData + Ord, V: PageData> PagedMap<K, V> {
     where
         K: Borrow<Q>,
     {
-        self.iter().skip_through(key)
+        self.iter().skip_to(key, true)
     }
 
     /// Tells without a read whether the maps are equal. Can err only toward `false`.
@@ -141,9 +141,26 @@ impl<K: PageData + Ord, V: PageData> PagedMap<K, V> {
     /// Pairs the items of both maps by key, and skips pages that they share. Which of the equal pairs it
     /// skips differs between processes.
     pub fn zip_unshared(&self, other: &Self) -> impl Iterator<Item = ItemPair<K, V>> + use<K, V> {
+        self.zip_unshared_from::<K>(other, None)
+    }
+
+    /// Like [`Self::zip_unshared`], without the keys before `start`.
+    pub fn zip_unshared_from<Q: Ord + ?Sized>(
+        &self,
+        other: &Self,
+        start: Option<&Q>,
+    ) -> impl Iterator<Item = ItemPair<K, V>> + use<K, V, Q>
+    where
+        K: Borrow<Q>,
+    {
         let is_different = !self.has_same_root(other);
-        let [mut left, mut right] =
-            [self, other].map(|map| Iter::new(map.root.as_ref().filter(|_| is_different)));
+        let [mut left, mut right] = [self, other].map(|map| {
+            let items = Iter::new(map.root.as_ref().filter(|_| is_different));
+            match start {
+                Some(start) => items.skip_to(start, false),
+                None => items,
+            }
+        });
         std::iter::from_fn(move || left.next_unshared(&mut right))
     }
 
