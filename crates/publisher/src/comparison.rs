@@ -1,12 +1,18 @@
 //! Reads a source in batches and compares each with a generation. It forgets the subtrees that need no
 //! change, so that memory follows the changed directories and not the size of the source.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::{
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    panic::resume_unwind,
+    thread,
+};
 
+use futures::future::try_join_all;
 use rayon::prelude::*;
-use splitkey_admin_api::publishing::{GetDirectoryHashes, hash_directory};
+use splitkey_admin_api::publishing::{GetDirectoryHashes, StrictCopyCheck, hash_directory};
 use splitkey_catalog::state::{CatalogPath, Content};
 use splitkey_store::BlobRef;
+use tokio::runtime::Handle;
 
 use super::{
     Hasher, Planner, PublishError, Result, Scanner,
@@ -17,6 +23,8 @@ use super::{
 /// A batch ends once it has this many entries, with the directories that were being read.
 const BATCH_ENTRY_COUNT: usize = 1 << 16;
 const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 256;
+/// An origin answers each query on one thread, so a batch is split into queries of about this many entries.
+const QUERY_ENTRY_COUNT: usize = BATCH_ENTRY_COUNT / 4;
 
 pub struct Comparison {
     /// Parents first. It has every directory that differs, has skipped entries or is a mount point,
@@ -29,11 +37,44 @@ pub struct Comparison {
     pub takedowns: BTreeSet<BlobRef>,
 }
 
-struct Comparer<'a> {
+/// What the origins are asked about each batch.
+#[derive(Clone, Copy)]
+struct BatchQuery<'a> {
     planner: Planner<'a>,
+    checks_copies: bool,
+    /// The source is read by a change list.
+    is_partial: bool,
+}
+
+impl BatchQuery<'_> {
+    /// Sets the `difference` of each directory of `batch`, whose files must have their hashes.
+    async fn compare_batch(self, batch: &mut [SourceDirectory]) -> Result<Vec<StrictCopyCheck>> {
+        let entry_count: usize = batch.iter().map(|own| 1 + own.children.len()).sum();
+        let query_count = (entry_count / QUERY_ENTRY_COUNT).max(1);
+        let parts = batch.chunks_mut(batch.len().div_ceil(query_count));
+        try_join_all(parts.map(|part| self.compare_part(part))).await
+    }
+
+    async fn compare_part(self, part: &mut [SourceDirectory]) -> Result<StrictCopyCheck> {
+        let check_copies = async {
+            match self.checks_copies {
+                true => self.planner.check_copies(part, self.is_partial).await,
+                false => Ok(Default::default()),
+            }
+        };
+        let differences = find_differences(self.planner, part, self.is_partial);
+        let (check, differences) = tokio::try_join!(check_copies, differences)?;
+        for (directory, difference) in part.iter_mut().zip(differences) {
+            directory.difference = difference;
+        }
+        Ok(check)
+    }
+}
+
+struct Comparer<'a> {
+    query: BatchQuery<'a>,
     scanner: &'a Scanner<'a>,
     hasher: &'a mut Hasher,
-    checks_copies: bool,
     blobs_to_upload: HashSet<BlobRef>,
     unproved_blobs: HashSet<BlobRef>,
     takedowns: BTreeSet<BlobRef>,
@@ -49,10 +90,13 @@ impl Planner<'_> {
         checks_copies: bool,
     ) -> Result<Comparison> {
         let mut comparer = Comparer {
-            planner: self,
+            query: BatchQuery {
+                planner: self,
+                checks_copies,
+                is_partial: scanner.change_list.is_some(),
+            },
             scanner,
             hasher,
-            checks_copies,
             blobs_to_upload: HashSet::new(),
             unproved_blobs: HashSet::new(),
             takedowns: self.list_takedowns().await?,
@@ -76,35 +120,56 @@ impl Comparer<'_> {
     async fn compare_root(&mut self) -> Result<Vec<SourceDirectory>> {
         let mut pending = VecDeque::from([self.scanner.prefix.clone()]);
         let mut directories = self.read_batch(&mut pending)?;
-        let remaining = self.compare_subtrees(pending).await?;
+        let remaining = self.compare_subtrees(pending)?;
         (directories.par_iter().chain(&remaining))
             .try_for_each(|directory| self.scanner.check_unchanged(directory))
             .map_err(PublishError::Local)?;
-        self.compare_batch(&mut directories).await?;
+        (self.hasher.hash_files(&mut directories)).map_err(PublishError::Local)?;
+        let checks = self.query.compare_batch(&mut directories).await?;
+        self.record_checks(checks);
         directories.extend(remaining);
         directories.par_sort_unstable_by(|left, right| left.catalog_path.cmp(&right.catalog_path));
         Ok(directories)
     }
 
-    /// Returns the directories `roots` and those below them that a plan needs, parents first.
-    async fn compare_subtrees(
+    /// Returns the directories `roots` and those below them that a plan needs, parents first. Blocks.
+    /// Another thread waits for the origins' replies about a batch while this one reads the next.
+    fn compare_subtrees(
         &mut self,
         mut roots: VecDeque<CatalogPath>,
     ) -> Result<Vec<SourceDirectory>> {
-        let mut kept = Vec::new();
-        while !roots.is_empty() {
-            let mut batch = self.read_batch(&mut roots)?;
-            self.compare_batch(&mut batch).await?;
-            // The batch has appended the subdirectories that it has not read.
-            let paths = HashSet::<_>::from_iter(batch.iter().map(|read| read.catalog_path.clone()));
-            let unread_count = (roots.iter().rev())
-                .take_while(|path| find_parent(path).is_some_and(|parent| paths.contains(&parent)))
-                .count();
-            let unread = roots.split_off(roots.len() - unread_count);
-            batch.extend(Box::pin(self.compare_subtrees(unread)).await?);
-            kept.extend(self.collapse_subtrees(batch));
-        }
-        Ok(kept)
+        thread::scope(|scope| {
+            let (mut kept, mut unfinished) = (Vec::new(), VecDeque::new());
+            while !roots.is_empty() {
+                let mut batch = self.read_batch(&mut roots)?;
+                (self.hasher.hash_files(&mut batch)).map_err(PublishError::Local)?;
+                // The batch has appended the subdirectories that it has not read.
+                let paths =
+                    HashSet::<_>::from_iter(batch.iter().map(|read| read.catalog_path.clone()));
+                let unread_count = (roots.iter().rev())
+                    .take_while(|path| {
+                        find_parent(path).is_some_and(|parent| paths.contains(&parent))
+                    })
+                    .count();
+                let unread = roots.split_off(roots.len() - unread_count);
+                let (query, runtime) = (self.query, Handle::current());
+                let comparison = scope.spawn(move || {
+                    let result = runtime.block_on(query.compare_batch(&mut batch));
+                    result.map(|checks| (batch, checks))
+                });
+                unfinished.push_back((comparison, self.compare_subtrees(unread)?));
+                let finished_count = unfinished.len() - usize::from(!roots.is_empty());
+                for (comparison, below) in unfinished.drain(..finished_count) {
+                    let result = comparison.join();
+                    let (mut batch, checks) =
+                        result.unwrap_or_else(|panic| resume_unwind(panic))?;
+                    self.record_checks(checks);
+                    batch.extend(below);
+                    kept.extend(self.collapse_subtrees(batch));
+                }
+            }
+            Ok(kept)
+        })
     }
 
     /// Reads directories from the front of `pending`, and appends their subdirectories.
@@ -130,24 +195,11 @@ impl Comparer<'_> {
         Ok(batch)
     }
 
-    /// Hashes the files of `batch`, and sets each directory's `difference`.
-    async fn compare_batch(&mut self, batch: &mut [SourceDirectory]) -> Result<()> {
-        self.hasher.hash_files(batch).map_err(PublishError::Local)?;
-        let (planner, is_partial) = (self.planner, self.scanner.change_list.is_some());
-        let check_copies = async {
-            match self.checks_copies {
-                true => planner.check_copies(batch, is_partial).await,
-                false => Ok(Default::default()),
-            }
-        };
-        let (check, differences) =
-            tokio::try_join!(check_copies, find_differences(planner, batch, is_partial))?;
-        self.blobs_to_upload.extend(check.blobs_to_upload);
-        self.unproved_blobs.extend(check.unproved_blobs);
-        for (directory, difference) in batch.iter_mut().zip(differences) {
-            directory.difference = difference;
+    fn record_checks(&mut self, checks: Vec<StrictCopyCheck>) {
+        for check in checks {
+            self.blobs_to_upload.extend(check.blobs_to_upload);
+            self.unproved_blobs.extend(check.unproved_blobs);
         }
-        Ok(())
     }
 
     fn is_needed(&self, directory: &SourceDirectory) -> bool {
