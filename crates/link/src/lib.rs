@@ -36,6 +36,7 @@ mod retransmission;
 pub mod revocation;
 pub mod rpc;
 pub mod sealed_records;
+pub mod site_probe;
 mod size;
 pub mod slow_origins;
 mod supervision;

@@ -19,6 +19,7 @@ use crate::{
     credentials::Accepted,
     join::JoinServer,
     rpc::{Routes, RpcServer},
+    site_probe::{DigestSource, answer_probe},
     task_queue::spawn_task,
 };
 
@@ -31,6 +32,7 @@ const MAX_ADDRESS_COUNT: usize = 16_384;
 pub struct NodeListener {
     listener: Listener,
     credentials: Credentials,
+    digest_source: Option<DigestSource>,
 }
 
 impl NodeListener {
@@ -38,7 +40,13 @@ impl NodeListener {
         Self {
             listener,
             credentials,
+            digest_source: None,
         }
+    }
+
+    /// Makes it answer [site probes](crate::site_probe).
+    pub fn set_digest_source(&mut self, source: DigestSource) {
+        self.digest_source = Some(source);
     }
 
     /// For a process that has no successor. Must be called on a tokio runtime.
@@ -71,6 +79,7 @@ impl NodeListener {
         };
         let server = Arc::new(Server {
             credentials: self.credentials.clone(),
+            digest_source: self.digest_source,
             join_server: routes.join_server.clone(),
             rpc: Arc::new(RpcServer::new(routes, self.credentials, is_revoked)),
             handle_stream: Box::new(handle_stream),
@@ -107,6 +116,7 @@ impl NodeListener {
 
 struct Server {
     credentials: Credentials,
+    digest_source: Option<DigestSource>,
     join_server: Option<Arc<JoinServer>>,
     rpc: Arc<RpcServer>,
     handle_stream: Box<dyn Fn(Protocol, PeerIdentity, ServerStream) + Send + Sync>,
@@ -115,9 +125,14 @@ struct Server {
 impl Server {
     async fn serve_connection(
         self: Arc<Self>,
-        socket: TcpStream,
+        mut socket: TcpStream,
         handshake_permit: OwnedSemaphorePermit,
     ) -> anyhow::Result<()> {
+        if let Some(source) = &self.digest_source
+            && answer_probe(&mut socket, source).await?
+        {
+            return Ok(());
+        }
         let accepting = (self.credentials).accept_client(socket, self.join_server.is_some());
         let (protocol, peer, stream) = match (accepting.await?, &self.join_server) {
             (Accepted::Node(protocol, peer, stream), _) => (protocol, peer, stream),

@@ -87,7 +87,7 @@ impl OriginNode {
         let listener = listeners
             .bind(config.link_address)
             .context("key `link_address`")?;
-        let listener = NodeListener::new(listener, credentials.clone());
+        let mut listener = NodeListener::new(listener, credentials.clone());
 
         // Another origin can replace a blob, but only a majority of others the catalog.
         let catalog_directory = config.data_directory.join("catalog");
@@ -288,6 +288,8 @@ impl OriginNode {
             Revocations::start(&config.data_directory, credentials.clone(), &catalog)?;
         let (peer_revocations, stream_revocations) = (revocations.clone(), revocations.clone());
         let (stream_relay, stream_catalog) = (relay.clone(), catalog.clone());
+        let site_catalog = catalog.clone();
+        listener.set_digest_source(Box::new(move || site_catalog.compute_site_digest()));
         splitkey_link::spawn_supervised(listener.serve(
             routes,
             move |peer| peer_revocations.is_revoked(peer),

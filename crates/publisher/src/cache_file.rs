@@ -4,9 +4,11 @@ use std::{
     fs,
     io::Write,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
+use splitkey_link::Endpoint;
 
 /// Returns `None` if this user has no cache directory.
 pub fn find_cache_path(kind: &str, key: &[u8]) -> Option<PathBuf> {
@@ -27,4 +29,28 @@ pub fn write_cache_file(path: Option<&Path>, parts: &[&[u8]]) -> Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     Ok(())
+}
+
+/// What recent commands have learnt about one list of origins. Without it, commands are only slower.
+pub struct OriginListFile {
+    pub(super) path: Option<PathBuf>,
+}
+
+impl OriginListFile {
+    pub fn new(kind: &str, origins: &[Endpoint]) -> Self {
+        let addresses = Vec::from_iter(origins.iter().map(|origin| &*origin.address));
+        let path = find_cache_path(kind, addresses.join(" ").as_bytes());
+        Self { path }
+    }
+
+    /// Returns `None` unless the file was written within `lifetime`.
+    pub fn read_text(&self, lifetime: Duration) -> Option<String> {
+        let path = self.path.as_ref()?;
+        let age = fs::metadata(path).ok()?.modified().ok()?.elapsed().ok()?;
+        (age < lifetime).then(|| fs::read_to_string(path))?.ok()
+    }
+
+    pub fn write_text(&self, text: &str) {
+        let _ = write_cache_file(self.path.as_deref(), &[text.as_bytes()]);
+    }
 }

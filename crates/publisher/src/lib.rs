@@ -34,6 +34,7 @@ mod listed_paths;
 mod local_paths;
 mod lost_withdrawals;
 mod mount_points;
+mod nearest_origin;
 mod omitted_paths;
 mod plan;
 mod planner;

@@ -19,7 +19,7 @@ use splitkey_link::{Endpoint, rpc};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{PublishError, Result};
+use super::{PublishError, Result, nearest_origin::NearestOrigin};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// The other origins are probed only once a probe has been unanswered for this long, or for as long
@@ -99,21 +99,37 @@ impl Session {
             failover_count: AtomicU32::new(0),
             probed_generation: Mutex::default(),
         };
-        let probes = (session.origins.iter().enumerate()).map(async |(index, origin)| {
-            Some((
-                index,
-                session.send_probe(origin, GetGeneration {}).await.ok()?,
-            ))
-        });
-        let first = FuturesUnordered::from_iter(probes)
-            .filter_map(std::future::ready)
-            .next()
-            .await;
-        if let Some((index, generation)) = first {
+        if let Some((index, generation)) = session.probe_nearest_origin().await {
             session.origin_index.store(index, Ordering::Relaxed);
             *session.probed_generation.lock().await = Some(generation);
         }
         session
+    }
+
+    /// Returns the index and the generation of the origin that answers first. The one that did so for a recent
+    /// command is probed before the others.
+    async fn probe_nearest_origin(&self) -> Option<(usize, u64)> {
+        let send_probe = async |index: usize| {
+            let started_at = Instant::now();
+            let reply = self
+                .send_probe(&self.origins[index], GetGeneration {})
+                .await;
+            Some((index, reply.ok()?, started_at.elapsed()))
+        };
+        let cached = NearestOrigin::read_from_cache(&self.origins);
+        let cached_index = cached.as_ref().map(|nearest| nearest.index);
+        let mut probes = FuturesUnordered::from_iter(cached_index.map(&send_probe));
+        let hedge_delay = cached.map_or(Duration::ZERO, |nearest| nearest.get_hedge_delay());
+        if let Ok(Some(Some((index, generation, _)))) = timeout(hedge_delay, probes.next()).await {
+            return Some((index, generation));
+        }
+        let others = (0..self.origins.len()).filter(|index| Some(*index) != cached_index);
+        probes.extend(others.map(&send_probe));
+        let (index, generation, reply_time) = probes.filter_map(std::future::ready).next().await?;
+        if Some(index) != cached_index {
+            NearestOrigin { index, reply_time }.write_to_cache(&self.origins);
+        }
+        Some((index, generation))
     }
 
     /// Returns a session that starts with the origin `origin_index`, and fails over by itself.
@@ -297,6 +313,7 @@ impl Session {
             };
             match result {
                 Err(error) if error.is_transient() => {
+                    NearestOrigin::remove_from_cache(&self.origins);
                     failures[index] = format!("\n  {}: {error:#}", self.origins[index].name);
                 }
                 result => return result,

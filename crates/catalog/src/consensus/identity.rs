@@ -139,7 +139,7 @@ impl Node {
         }
     }
 
-    fn create_cluster_report(
+    pub(super) fn create_cluster_report(
         &self,
         applied: &Applied,
         expected: &ExpectedCluster,

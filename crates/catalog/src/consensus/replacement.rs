@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_link::{
     ClusterIdentity, Endpoint, ExpectedCluster, Role,
     cluster_follower::{read_checked_file, write_checked_file},
+    site_probe::SiteDigest,
 };
 use tokio::time::{Instant, sleep};
 
@@ -182,6 +183,15 @@ impl Catalog {
             .state
             .get_applied()
             .check_cluster(expected)?)
+    }
+
+    /// Returns `None` if this origin hears from no leader, or is no part of a site.
+    pub fn compute_site_digest(&self) -> Option<SiteDigest> {
+        self.node.view.borrow().leader.as_ref()?;
+        let applied = self.node.storage.state.get_applied();
+        let report = (self.node).create_cluster_report(&applied, &ExpectedCluster::AnySite);
+        let checkpoint = report.checkpoint.filter(|_| report.mismatch.is_none())?;
+        Some(SiteDigest::new(checkpoint, &report.revoked_origins))
     }
 
     pub fn find_replacement(&self) -> Option<Replacement> {

@@ -2,23 +2,25 @@
 //!
 //! The command states the record beside its certificate, which every other cluster but a replacement refuses.
 //! A survey of all listed origins runs beside it, to make the first record and to find a replacement.
+//! It polls only the origins whose probe does not match that record.
 
 mod verdict;
 
-use std::{cell::RefCell, collections::BTreeSet, fs, path::PathBuf, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
 use anyhow::anyhow;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use splitkey_admin_api::cluster::GetClusterStanding;
 use splitkey_link::{
-    CredentialFiles, Endpoint, ExpectedCluster, Role,
+    CredentialFiles, Endpoint, Role,
     cluster_follower::{
         ClusterRecord, RecordPaths,
         messages::{ClusterQuery, ClusterReport, PollCluster},
     },
     rpc,
+    site_probe::SiteDigest,
 };
-use splitkey_publisher::cache_file::{find_cache_path, write_cache_file};
+use splitkey_publisher::cache_file::OriginListFile;
 use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
@@ -28,7 +30,7 @@ use tokio_util::sync::CancellationToken;
 use self::verdict::{Verdict, judge_reports};
 use crate::exit_code::{UNKNOWN_PUBLISH_OUTCOME, attach_exit_code};
 
-/// How long a survey can prolong a command. It allows for the three round trips to an origin on another continent.
+/// How long a survey waits for an origin's probe, and then for its report. It allows for the three round trips to an origin on another continent.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// For this long after an origin has missed a survey, no command outlasts its own work to wait for it.
 const SILENCE_LIFETIME: Duration = Duration::from_secs(60);
@@ -53,13 +55,13 @@ impl Survey {
         let revoked_origins = record.revoked_origins.iter();
         credentials
             .add_revocations(revoked_origins.map(|name| Role::Origin.format_revocation_key(name)));
-        let silence_file = SilenceFile::new(origins);
         let command_end = CancellationToken::new();
         let (paths, origins) = (record_paths.clone(), origins.to_vec());
         let (client, end) = (client.clone(), command_end.clone());
         let task = tokio::spawn(async move {
-            let reports = collect_reports(&client, &origins, &silence_file, &end).await;
-            let verdict = judge_reports(&record, &origins, &reports);
+            let (reports, matched_names) = collect_reports(&client, &origins, &record, &end).await;
+            let mut verdict = judge_reports(&record, &origins, &reports);
+            verdict.add_matches(&record, matched_names);
             if let Some(new_record) = &verdict.new_record {
                 replace_record(&paths, &record, new_record);
             }
@@ -177,68 +179,56 @@ fn replace_record(paths: &RecordPaths, previous: &ClusterRecord, record: &Cluste
     }
 }
 
-/// Has one line for each origin that has missed a survey. It lies in the user's cache, because the credential's
-/// directory may be read-only.
-struct SilenceFile(Option<PathBuf>);
-
-impl SilenceFile {
-    fn new(origins: &[Endpoint]) -> Self {
-        let addresses = Vec::from_iter(origins.iter().map(|origin| &*origin.address));
-        Self(find_cache_path(
-            "silent-origins-v1",
-            addresses.join(" ").as_bytes(),
-        ))
-    }
-
-    fn read_names(&self) -> Option<BTreeSet<String>> {
-        let path = self.0.as_ref()?;
-        let age = fs::metadata(path).ok()?.modified().ok()?.elapsed().ok()?;
-        let text = (age < SILENCE_LIFETIME).then(|| fs::read_to_string(path))?;
-        Some(text.ok()?.lines().map(String::from).collect())
-    }
-
-    /// Without the file, commands are only slower.
-    fn write_names(&self, names: &BTreeSet<String>) {
-        let text = String::from_iter(names.iter().map(|name| format!("{name}\n")));
-        let _ = write_cache_file(self.0.as_deref(), &[text.as_bytes()]);
-    }
-}
-
-/// Returns the reports with their origins' names. It takes late ones until `command_end`.
+/// Returns the reports with their origins' names, and the names of those that match `record` and are
+/// not polled. It takes late ones until `command_end`.
 async fn collect_reports(
     client: &rpc::Client,
     origins: &[Endpoint],
-    silence_file: &SilenceFile,
+    record: &ClusterRecord,
     command_end: &CancellationToken,
-) -> Vec<(String, ClusterReport)> {
+) -> (Vec<(String, ClusterReport)>, Vec<String>) {
     let query = &ClusterQuery {
-        expected: ExpectedCluster::AnySite,
+        expected: record.get_expected_cluster(),
         known_version: None,
     };
-    let mut polls = FuturesUnordered::from_iter(origins.iter().map(|origin| async move {
-        (
-            origin.name.clone(),
-            client.invoke(PollCluster, origin, query).await,
-        )
+    let digest =
+        (record.checkpoint).map(|checkpoint| SiteDigest::new(checkpoint, &record.revoked_origins));
+    let mut probes = FuturesUnordered::from_iter(origins.iter().map(|origin| async move {
+        match digest {
+            Some(digest) => (origin, digest.probe_origin(origin).await.is_ok()),
+            None => (origin, false),
+        }
     }));
-    let mut silent_names = silence_file.read_names().unwrap_or_default();
-    let mut pending_names = BTreeSet::from_iter(origins.iter().map(|origin| origin.name.clone()));
+    let mut polls = FuturesUnordered::new();
+    // It has one line for each origin that has missed a survey.
+    let silence_file = OriginListFile::new("silent-origins-v1", origins);
+    let silence_text = silence_file.read_text(SILENCE_LIFETIME).unwrap_or_default();
+    let mut silent_names = BTreeSet::from_iter(silence_text.lines());
+    let mut pending_names = BTreeSet::from_iter(origins.iter().map(|origin| &*origin.name));
     let (mut reports, mut deadline) = (Vec::new(), std::pin::pin!(sleep(SURVEY_TIMEOUT)));
-    let mut has_timed_out = false;
+    let (mut has_timed_out, mut matched_names) = (false, Vec::new());
     while !pending_names.is_empty() {
         let is_complete = pending_names.is_subset(&silent_names);
         tokio::select! {
             biased;
-            Some((name, result)) = polls.next() => {
-                pending_names.remove(&name);
-                reports.extend(result.ok().map(|report| (name, report)));
+            Some((origin, is_match)) = probes.next() => if is_match {
+                pending_names.remove(&*origin.name);
+                matched_names.push(origin.name.clone());
+            } else {
+                deadline.set(sleep(SURVEY_TIMEOUT));
+                polls.push(async move { (origin, client.invoke(PollCluster, origin, query).await) });
+            },
+            Some((origin, result)) = polls.next() => {
+                pending_names.remove(&*origin.name);
+                reports.extend(result.ok().map(|report| (origin.name.clone(), report)));
             }
             () = command_end.cancelled(), if is_complete => break,
             () = &mut deadline, if !has_timed_out => {
-                silence_file.write_names(&pending_names);
+                let lines = pending_names.iter().map(|name| format!("{name}\n"));
+                silence_file.write_text(&String::from_iter(lines));
                 (silent_names, has_timed_out) = (pending_names.clone(), true);
             }
         }
     }
-    reports
+    (reports, matched_names)
 }

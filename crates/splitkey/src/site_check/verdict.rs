@@ -15,7 +15,18 @@ pub struct Verdict {
     pub is_site_absent: bool,
 }
 
-/// `reports` answer a query for any site, and come with their origins' names. The command has stated `record`.
+impl Verdict {
+    /// Adds the origins `names`, which have sent no report because they belong to the cluster of `record`.
+    pub fn add_matches(&mut self, record: &ClusterRecord, names: Vec<String>) {
+        let get_identity = |record: &ClusterRecord| Some(record.checkpoint?.identity);
+        self.is_site_absent &= names.is_empty();
+        if (self.new_record.as_ref()).is_some_and(|new| get_identity(new) != get_identity(record)) {
+            self.doubtful_origins.extend(names);
+        }
+    }
+}
+
+/// `reports` answer a query for the cluster of `record`, and come with their origins' names. The command has stated `record`.
 pub fn judge_reports(
     record: &ClusterRecord,
     origins: &[Endpoint],
