@@ -62,6 +62,9 @@ const MAX_REMOVAL_LENGTH: u64 = 1 << 30;
 pub const MIN_PERIODIC_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// Lengthens that interval for a file with large open publications.
 const MAX_PERIODIC_SAVE_BYTES_PER_SECOND: u64 = 1 << 20;
+/// The states that were replaced within this time are freed together, which saves a wake-up for each entry.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_REPLACED_STATE_COUNT: usize = 16;
 const APPLY_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// SQLite reports a failed read as damage, so neither can be told from the other.
@@ -181,6 +184,8 @@ pub struct StateStore {
     position: SharedPosition,
     applied: watch::Sender<Arc<Applied>>,
     catalog: watch::Sender<Arc<CatalogState>>,
+    /// While it is not empty, a task is about to free them.
+    replaced_states: Arc<Mutex<Vec<Arc<Applied>>>>,
     log: LogStore,
     /// The latest that Raft knows. The file may have a later one, or lack one that was just installed.
     snapshot: Mutex<Arc<Applied>>,
@@ -208,6 +213,7 @@ impl StateStore {
             position,
             applied: watch::Sender::default(),
             catalog: watch::Sender::default(),
+            replaced_states: Arc::default(),
             snapshot: Mutex::default(),
             log,
             pages,
@@ -390,7 +396,21 @@ impl StateStore {
                 catalog,
             )
         });
-        drop_in_background(self.applied.send_replace(applied));
+        let replaced = self.applied.send_replace(applied);
+        let mut states = self.replaced_states.lock();
+        states.push(replaced);
+        if states.len() == MAX_REPLACED_STATE_COUNT {
+            drop_in_background(std::mem::take(&mut *states));
+        } else if states.len() == 1 {
+            let states = self.replaced_states.clone();
+            tokio::spawn(async move {
+                splitkey_link::wait_for_tick(RELEASE_INTERVAL).await;
+                let states = std::mem::take(&mut *states.lock());
+                if !states.is_empty() {
+                    drop_in_background(states);
+                }
+            });
+        }
     }
 
     pub(super) fn create_save_request(self: &Arc<Self>) -> WriteRequest {
