@@ -103,7 +103,8 @@ def test_publish_is_not_confirmed_while_writes_fail(fault):
 
 
 def test_origin_with_another_bucket_stores_nothing_there():
-    files = {"package": b"content"}
+    # The leader would write up to 256 KiB itself.
+    files = {"package": b"content" * 40_000}
     with S3Server() as server, BucketCluster(server) as cluster:
         origin = cluster.origins[0]
         cluster.kill_node(origin)

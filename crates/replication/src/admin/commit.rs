@@ -19,10 +19,7 @@ use splitkey_link::PeerIdentity;
 use tokio::{sync::Mutex, time::sleep};
 
 use super::{Replicator, Reply, RequestError, admission::Admission};
-use crate::{
-    clock::{TimeBounds, read_time_bounds},
-    expiry::REMOVAL_DESCRIPTION,
-};
+use crate::{clock::TimeBounds, expiry::REMOVAL_DESCRIPTION};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;
@@ -70,7 +67,8 @@ impl CommitBuilder {
     pub async fn read_clocks(replicator: &Replicator) -> Result<Self, RequestError> {
         let started_at = Instant::now();
         Ok(Self {
-            time: (read_time_bounds(replicator).await).map_err(RequestError::from_transient)?,
+            time: (replicator.read_recent_time_bounds().await)
+                .map_err(RequestError::from_transient)?,
             started_at,
             clocks_read_at: Instant::now(),
         })

@@ -7,10 +7,10 @@ use std::{
 
 use splitkey_admin_api::publishing::*;
 use splitkey_catalog::{
-    CatalogState, Command,
+    CatalogState, Command, ProposeError,
     state::{
-        CatalogPath, Change, Content, ExtensionCommand, FormatVersion, MAX_PATH_LENGTH, Provenance,
-        PublicationId, Quota, Rejection,
+        CatalogPath, Change, Content, ExtensionCommand, FormatVersion, MAX_PATH_LENGTH, Outcome,
+        Provenance, PublicationId, Quota, Rejection,
     },
 };
 use splitkey_store::BlobRef;
@@ -97,6 +97,13 @@ impl Context {
     }
 
     pub(super) async fn propose(&self, command: Command) -> Result<u64, RequestError> {
+        (self.wait_for_outcome(self.replicator.0.catalog.propose(command))).await
+    }
+
+    pub(super) async fn wait_for_outcome(
+        &self,
+        proposal: impl Future<Output = Result<Outcome, ProposeError>>,
+    ) -> Result<u64, RequestError> {
         let replicator = &self.replicator;
         let wait_for_full_disk = async {
             loop {
@@ -107,7 +114,7 @@ impl Context {
             }
         };
         tokio::select! {
-            outcome = replicator.0.catalog.propose(command) => Ok(outcome??),
+            outcome = proposal => Ok(outcome??),
             () = wait_for_full_disk => Err(RequestError::from_transient(format!(
                 "the log entry was not stored within {FULL_DISK_TIMEOUT:?}"
             ))),

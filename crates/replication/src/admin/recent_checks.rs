@@ -7,14 +7,21 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use splitkey_admin_api::publishing::get_unix_time;
 use splitkey_catalog::{CatalogState, FreshState, ProposeError, state::PublicationId};
 
 use super::{Context, RequestError};
+use crate::{
+    Replicator,
+    clock::{TimeBounds, read_time_bounds},
+};
 
 /// An origin that has lost the majority refuses queries after this time.
 const BARRIER_LIFETIME: Duration = Duration::from_secs(2);
 /// Only small commands rely on an earlier check of the logs' space, so they use little of it in this time.
 const SPACE_CHECK_LIFETIME: Duration = Duration::from_secs(2);
+/// For this long after the leader's upload has failed, each publisher uploads through its own origin.
+const UPLOAD_FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct RecentChecks {
@@ -22,10 +29,45 @@ pub(crate) struct RecentChecks {
     barrier_time: Mutex<Option<Instant>>,
     /// When the last check of the logs' space ended, if it passed.
     space_check_time: Mutex<Option<Instant>>,
+    /// The last Unix time that the voters' clocks and this origin's own all showed, and when that was read.
+    agreed_time: Mutex<Option<(u64, Instant)>>,
+    /// When the upload of a small publish to the bucket last failed.
+    upload_failure_time: Mutex<Option<Instant>>,
 }
 
 fn is_recent(time: &Mutex<Option<Instant>>, lifetime: Duration) -> bool {
     time.lock().is_some_and(|time| time.elapsed() < lifetime)
+}
+
+impl Replicator {
+    pub(super) fn record_upload_failure(&self) {
+        *self.0.recent_checks.upload_failure_time.lock() = Some(Instant::now());
+    }
+
+    pub(super) fn has_recent_upload_failure(&self) -> bool {
+        is_recent(
+            &self.0.recent_checks.upload_failure_time,
+            UPLOAD_FAILURE_LIFETIME,
+        )
+    }
+
+    /// Like [`read_time_bounds`]. While the clocks agree, the commits of one second share a reading.
+    pub(super) async fn read_recent_time_bounds(&self) -> anyhow::Result<TimeBounds> {
+        let (own_time, started_at) = (get_unix_time(), Instant::now());
+        let own_bounds = TimeBounds {
+            earliest: own_time,
+            latest: own_time,
+        };
+        let agreed_time = &self.0.recent_checks.agreed_time;
+        if (agreed_time.lock())
+            .is_some_and(|(time, read_at)| time == own_time && read_at.elapsed().as_secs() == 0)
+        {
+            return Ok(own_bounds);
+        }
+        let bounds = read_time_bounds(self).await?;
+        *agreed_time.lock() = (bounds == own_bounds).then_some((own_time, started_at));
+        Ok(bounds)
+    }
 }
 
 impl Context {

@@ -1,25 +1,29 @@
 //! A whole publication in one request, which the leader runs (journal/publish-latency.md).
 //!
 //! While the read groups acknowledge its `Prepare`, the leader opens the publication and sends its content to
-//! every origin. Whatever is unusual, it leaves to the separate requests, with which the publisher continues.
+//! every origin, or to the bucket. Whatever is unusual, it leaves to the separate requests, with which the publisher continues.
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitkey_admin_api::publishing::{
     BeginStaged, Call, Commit, MAX_INLINE_SIZE, PublishSmall, Request,
 };
 use splitkey_catalog::{
-    Command, PreparedCommit,
-    state::{FormatVersion, Rejection},
+    Command, PreparedCommit, catch_async_read_error,
+    state::{FormatVersion, Rejection, StorePhase},
 };
 use splitkey_link::{Endpoint, Grant, PeerIdentity, Role, rpc::Route};
+use splitkey_store::BlobRef;
 use tokio::time::timeout;
 
 use super::{Context, Reply, RequestError, commit::CommitBuilder};
 use crate::{Replicator, peer_api::declare_route};
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The publisher's own origin may reach a bucket that the leader does not, and the `Prepare` is open meanwhile.
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Carries the subject of the publisher's certificate, which the sending origin has verified.
 #[derive(Serialize, Deserialize)]
@@ -133,7 +137,7 @@ async fn run_publication(context: &Context, request: PublishSmall) -> Reply<Publ
     }
 }
 
-/// Returns once a majority has the publication's blobs, with its commit and the version of those voters.
+/// Returns once the publication's blobs are durable, with its commit and the version of the voters.
 async fn prepare_commit(
     context: &Context,
     request: PublishSmall,
@@ -162,18 +166,24 @@ async fn prepare_commit(
     let mut blobs = reserved.concat();
     blobs.sort_unstable();
     blobs.dedup();
-    let is_ordinary = (blobs.is_empty() || !replicator.writes_to_bucket())
-        && !blobs.iter().any(|blob| preview.is_unconfirmed(blob))
+    let is_ordinary = !blobs.iter().any(|blob| preview.is_unconfirmed(blob))
         && (contents.iter()).all(|(blob, _)| blobs.binary_search(blob).is_ok());
     if !is_ordinary {
-        let cause = "its blobs go to the bucket, or are uploaded again";
+        let cause = "its blobs are uploaded again, or are not among its changes";
         return Err(RequestError::Unavailable(cause.into()));
     }
-    let prepared = catalog.prepare_commit(preview.list_draft_paths(id));
+    let uses_bucket = replicator.writes_to_bucket();
+    let is_bucket_ready =
+        preview.get_store_phase() == StorePhase::Bucket && !replicator.has_recent_upload_failure();
+    if uses_bucket && !blobs.is_empty() && !is_bucket_ready {
+        let cause = "the store is moving, or this origin's last upload to the bucket has failed";
+        return Err(RequestError::Unavailable(cause.into()));
+    }
+    let mut prepared = catalog.prepare_commit(begin, preview.list_draft_paths(id));
     drop(preview);
 
     let store_blobs = async {
-        context.propose(begin).await?;
+        context.wait_for_outcome(prepared.propose_begin()).await?;
         // Only a former leader can have the outcome before it has applied the entry.
         let mut state = replicator.get_applied_state();
         if state.get_reserved_blobs(id).is_none() {
@@ -186,12 +196,17 @@ async fn prepare_commit(
         if reserved.any(|blob| blobs.binary_search(blob).is_err()) {
             return Err(Rejection::UnknownPublication.into());
         }
-        (replicator.push_to_members(&view, blobs.clone(), contents)).await?;
+        if uses_bucket {
+            upload_to_bucket(replicator, contents).await?;
+            (replicator.store_on_majority(&view, blobs[..].into())).await?;
+        } else {
+            (replicator.push_to_members(&view, blobs.clone(), contents)).await?;
+        }
         Ok((state, view))
     };
     let ((state, view), mut builder) =
         tokio::try_join!(store_blobs, CommitBuilder::read_clocks(replicator))?;
-    if !blobs.is_empty() && replicator.writes_to_bucket() {
+    if !blobs.is_empty() && replicator.writes_to_bucket() != uses_bucket {
         return Err(RequestError::Unavailable("the store has moved".into()));
     }
     let request = builder
@@ -199,4 +214,21 @@ async fn prepare_commit(
         .await;
     let command = replicator.create_commit_command(Some(&context.peer), request);
     Ok((prepared, command.require_unaborted(id), view.voters_version))
+}
+
+/// The upload outlasts [`BUCKET_TIMEOUT`] and the request, because only a recorded object is sure to be collected.
+async fn upload_to_bucket(
+    replicator: &Replicator,
+    contents: Vec<(BlobRef, Bytes)>,
+) -> Result<(), RequestError> {
+    let uploader = replicator.clone();
+    let upload = async move { uploader.upload_contents_to_bucket(contents).await };
+    let task = tokio::spawn(catch_async_read_error(upload));
+    let result = match timeout(BUCKET_TIMEOUT, task).await {
+        Ok(Ok(Ok(result))) => result,
+        _ => Err(RequestError::Unavailable(format!(
+            "the upload to the bucket has not completed within {BUCKET_TIMEOUT:?}"
+        ))),
+    };
+    result.inspect_err(|_| replicator.record_upload_failure())
 }

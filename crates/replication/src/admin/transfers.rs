@@ -26,6 +26,14 @@ pub(super) async fn find_missing(context: Context, request: FindMissing) -> Repl
     let (replicator, mut blobs) = (&context.replicator, request.blobs);
     // A probe has no blobs, and must not depend on a majority.
     if !blobs.is_empty() && replicator.writes_to_bucket() {
+        // Only the answer that a blob is stored needs a read barrier.
+        let (state, listed) = (context.read_state_unless(|_| true).await?, blobs.clone());
+        let has_none = replicator.run_blocking(move |_| {
+            !(listed.into_iter()).any(|blob| state.get_bucket().has_intact_copy(blob))
+        });
+        if has_none.await {
+            return Ok(blobs);
+        }
         context.read_state().await?;
         return (replicator.select_unstored(replicator.get_applied_state(), blobs)).await;
     }

@@ -105,7 +105,10 @@ fn write_packed_blob(
         let message = format!("a blob of {} bytes must be sent in stripes", blob.size);
         return Err(reject_content(message));
     }
-    let content = read_bytes(input, blob.size)?;
+    write_content(writer, blob, read_bytes(input, blob.size)?)
+}
+
+fn write_content(writer: &mut ObjectWriter, blob: BlobRef, content: Bytes) -> io::Result<()> {
     let (received, proof) = Proof::prove_content(&content);
     if received != blob {
         let message = format!("content does not have the hash of blob {}", blob.hash);
@@ -145,6 +148,25 @@ impl Replicator {
             writer.finish()
         });
         self.record_upload(receive.await?).await
+    }
+
+    /// Like [`Self::upload_pack_to_bucket`], for the contents of a small publish.
+    pub(crate) async fn upload_contents_to_bucket(
+        &self,
+        contents: Vec<(BlobRef, Bytes)>,
+    ) -> Result<(), RequestError> {
+        if contents.is_empty() {
+            return Ok(());
+        }
+        let scope = self.open_upload_scope().await?;
+        let mut writer = ObjectWriter::new(scope.clone(), PACK_REQUEST_COUNT);
+        let write_contents = self.run_blocking(move |_| {
+            for (blob, content) in contents {
+                write_content(&mut writer, blob, content)?;
+            }
+            writer.finish()
+        });
+        self.record_upload(write_contents.await?).await
     }
 
     /// Returns once every stripe of the blob is durable, and the blob is recorded.

@@ -184,14 +184,7 @@ impl Node {
         };
         let (id, change) = match request {
             LeaderRequest::Propose(proposal) => {
-                let membership = metrics.membership_config.membership();
-                return match self
-                    .check_log_space(membership, proposal.command.len())
-                    .await
-                {
-                    Ok(_permit) => write_proposal(&raft, proposal).await,
-                    Err(error) => LeaderReply::Finished(Err(error)),
-                };
+                return self.write_if_space_remains(&raft, &metrics, proposal).await;
             }
             LeaderRequest::PrepareAndPropose {
                 command,
@@ -215,6 +208,19 @@ impl Node {
             Err(error) => {
                 LeaderReply::Finished(Err(ProposeError::NotCommitted(format!("{error:#}"))))
             }
+        }
+    }
+
+    pub async fn write_if_space_remains(
+        &self,
+        raft: &Raft,
+        metrics: &RaftMetrics,
+        proposal: Proposal,
+    ) -> LeaderReply {
+        let membership = metrics.membership_config.membership();
+        match (self.check_log_space(membership, proposal.command.len())).await {
+            Ok(_permit) => write_proposal(raft, proposal).await,
+            Err(error) => LeaderReply::Finished(Err(error)),
         }
     }
 

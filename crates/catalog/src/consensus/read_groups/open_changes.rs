@@ -62,24 +62,40 @@ impl OwnedChange<'_> {
 /// A commit whose `Prepare` runs before its command is known. Dropping it aborts that change.
 pub struct PreparedCommit {
     catalog: Catalog,
+    /// The command that opens the publication, and its reply if the task has written it.
+    begin: Option<(Command, oneshot::Receiver<LeaderReply>)>,
     /// Takes the command and the version of the voters.
     command_sender: oneshot::Sender<(Command, u64)>,
     task: JoinHandle<LeaderReply>,
 }
 
 impl Catalog {
-    /// If this origin leads, has the read groups acknowledge a change of `paths` in the background.
-    /// `None` stands for a change of any response, which is prepared only at its commit.
-    pub fn prepare_commit(&self, paths: Option<SubtreeSet>) -> PreparedCommit {
+    /// If this origin leads, proposes `begin` and has the read groups acknowledge a change of `paths` in the
+    /// background. `None` stands for a change of any response, which is prepared only at its commit.
+    pub fn prepare_commit(&self, begin: Command, paths: Option<SubtreeSet>) -> PreparedCommit {
         let (node, (command_sender, command)) = (self.node.clone(), oneshot::channel());
+        let (begin_sender, begin_reply) = oneshot::channel();
+        let pending_begin = (begin.clone(), begin_reply);
         let task = self.runtime.spawn(async move {
             let applied = node.storage.state.get_applied();
-            let paths = paths.filter(|_| !applied.catalog.get_read_groups().is_empty());
+            let paths = paths.filter(|_| {
+                !applied.catalog.get_read_groups().is_empty()
+                    && applied.catalog.get_format_version() >= begin.get_format_version()
+            });
             drop(applied);
-            let Some((paths, (raft, _))) = paths.zip(node.get_leadership()) else {
+            let Some((paths, (raft, metrics))) = paths.zip(node.get_leadership()) else {
                 return LeaderReply::NotLeader;
             };
-            let change = match node.open_change(&raft, paths).await {
+            let Ok(guard) = node.preview_command(&raft, &begin).await else {
+                return LeaderReply::NotLeader;
+            };
+            let write_begin = async {
+                let (_guard, proposal) = (guard, Proposal::new(&begin, None));
+                let reply = node.write_if_space_remains(&raft, &metrics, proposal).await;
+                let _ = begin_sender.send(reply);
+            };
+            // Raft sends and syncs the entries of one poll together.
+            let change = match tokio::join!(write_begin, node.open_change(&raft, paths)).1 {
                 Ok(change) => change,
                 Err(error) => return error.into_reply(),
             };
@@ -101,6 +117,7 @@ impl Catalog {
         });
         PreparedCommit {
             catalog: self.clone(),
+            begin: Some(pending_begin),
             command_sender,
             task,
         }
@@ -108,6 +125,16 @@ impl Catalog {
 }
 
 impl PreparedCommit {
+    /// Like [`Catalog::propose`] for the `begin` of [`Catalog::prepare_commit`]. Call it once.
+    pub async fn propose_begin(&mut self) -> Result<Outcome, ProposeError> {
+        let (begin, reply) = self.begin.take().expect("`begin` is proposed once");
+        match reply.await {
+            Ok(LeaderReply::Finished(Ok(Some(outcome)))) => Ok(outcome),
+            Ok(LeaderReply::Finished(Err(error))) => Err(error),
+            _ => self.catalog.propose(begin).await,
+        }
+    }
+
     /// Like [`Catalog::propose_for_voters`], which it calls if the `Prepare` is of no use.
     pub async fn commit(
         self,

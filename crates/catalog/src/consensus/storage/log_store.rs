@@ -63,8 +63,15 @@ impl Log {
     }
 
     fn append_record(&mut self, record: Record) {
-        self.content.apply_record(record.clone());
-        self.send_request(WriteRequest::Append(record));
+        self.append_records(vec![record]);
+    }
+
+    /// The writer syncs `records` together.
+    fn append_records(&mut self, records: Vec<Record>) {
+        for record in &records {
+            self.content.apply_record(record.clone());
+        }
+        self.send_request(WriteRequest::Append(records));
     }
 
     fn rewrite_file(&mut self) {
@@ -339,10 +346,9 @@ impl RaftLogStorage<Types> for LogStore {
         entries: Entries,
         callback: IOFlushed<Types>,
     ) -> io::Result<()> {
-        entries
-            .into_iter()
-            .for_each(|entry| self.append_entry(entry));
-        self.0.lock().request_notification(callback);
+        let mut log = self.0.lock();
+        log.append_records(entries.into_iter().map(Record::Entry).collect());
+        log.request_notification(callback);
         Ok(())
     }
 

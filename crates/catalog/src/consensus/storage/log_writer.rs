@@ -13,7 +13,7 @@ use super::{
 use crate::consensus::types::{LogId, Types};
 
 pub enum WriteRequest {
-    Append(Record),
+    Append(Vec<Record>),
     Replace(Vec<Record>),
     /// A `Replace` that only saves space. If it fails, the current file stays in use.
     Compact(Vec<Record>),
@@ -42,7 +42,7 @@ impl LogWriter {
             let (mut records, mut callbacks) = (Vec::new(), Vec::new());
             for request in batch.drain(..) {
                 match request {
-                    WriteRequest::Append(record) => records.push(record),
+                    WriteRequest::Append(appended) => records.extend(appended),
                     WriteRequest::Replace(replacement) => {
                         (self.file, records) = (None, replacement)
                     }
