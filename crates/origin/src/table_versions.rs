@@ -89,7 +89,7 @@ impl Announcer {
     async fn start_updates(&self) -> watch::Receiver<Announcement> {
         let (catalog, controls) = (self.catalog.clone(), self.client_controls.clone());
         let mut block_versions = controls.subscribe_block_version();
-        let mut states = catalog.subscribe();
+        let mut states = catalog.subscribe_settings();
         // The list may still be being indexed.
         let change_count = states.borrow().get_blocks().get_change_count();
         let indexing = block_versions.wait_for(|version| version.change_count >= change_count);

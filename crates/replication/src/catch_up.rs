@@ -12,6 +12,7 @@ use super::Replicator;
 
 /// An origin that receives each generation's blobs within this time keeps its clients.
 const MAX_LAG: Duration = Duration::from_secs(30);
+const LAG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(20);
 
@@ -61,6 +62,7 @@ impl Replicator {
                 set_catching_up(true);
             }
             set_catching_up(false);
+            splitkey_link::wait_for_tick(LAG_CHECK_INTERVAL).await;
             match states
                 .wait_for(|state| state.generation() > generation)
                 .await

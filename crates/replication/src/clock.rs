@@ -89,13 +89,17 @@ pub(super) async fn read_time_bounds(replicator: &Replicator) -> anyhow::Result<
 
 /// Shows each applied state to the stopwatch, which otherwise loses time.
 pub(super) async fn run_stopwatch(replicator: Replicator) {
-    let mut states = replicator.0.catalog.subscribe();
-    loop {
-        replicator.read_elapsed_time();
-        if states.changed().await.is_err() {
-            return;
+    let catalog = replicator.0.catalog.clone();
+    let mut states = catalog.subscribe();
+    let follow_states = async move {
+        loop {
+            replicator.read_elapsed_time();
+            if states.changed().await.is_err() {
+                return;
+            }
         }
-    }
+    };
+    catalog.run_on_consensus_thread(follow_states).await
 }
 
 impl Replicator {

@@ -17,6 +17,8 @@ use super::Replicator;
 /// A catch-up reports its progress after this many blobs.
 const REPAIR_BATCH_LENGTH: usize = 32_768;
 const MAX_URGENT_REPAIRS: usize = 64;
+/// While the publishes bring all their blobs, several share one round.
+const COMPLETE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 const REPAIR_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -122,8 +124,18 @@ pub(super) async fn repair_missing_blobs(replicator: Replicator) {
             tracing::error!(missing_count, example = %remaining[0].hash, "cannot repair blobs");
         }
         sleep(MIN_RETRY_DELAY).await;
+        let wait_for_generation = async {
+            if missing_count == 0 {
+                splitkey_link::wait_for_tick(COMPLETE_CHECK_INTERVAL).await;
+            }
+            drop(
+                states
+                    .wait_for(|state| state.generation() != generation)
+                    .await,
+            );
+        };
         tokio::select! {
-            _ = async { states.wait_for(|state| state.generation() != generation).await.is_ok() } => {}
+            () = wait_for_generation => {}
             _ = views.changed() => {}
             () = replicator.0.repair_signal.notified() => {}
             () = sleep(retry_delay), if !remaining.is_empty() => {}

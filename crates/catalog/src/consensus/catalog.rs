@@ -211,7 +211,9 @@ impl Catalog {
     /// Returns the version of [`Self::wait_for_cluster_report`] once it differs from `known_version`,
     /// without a read barrier.
     pub async fn wait_for_cluster_version(&self, known_version: Option<u64>) -> u64 {
-        self.node.wait_for_cluster_version(known_version).await
+        let node = self.node.clone();
+        let task = async move { node.wait_for_cluster_version(known_version).await };
+        self.run_on_consensus_thread(task).await
     }
 
     /// Returns the cluster's identity and members after a read barrier, once their version differs

@@ -55,6 +55,7 @@ mod catalog;
 mod handle;
 mod restart_check;
 mod restore;
+mod subscriptions;
 
 #[cfg(test)]
 mod model;

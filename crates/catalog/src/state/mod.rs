@@ -127,6 +127,18 @@ impl CatalogState {
         (self.site.resolve(path.as_ref(), self.generation)).unwrap_or(Resolution::NotFound)
     }
 
+    /// Tells whether both states have the same identity, revocations, blocks, client rules, site settings,
+    /// takedowns and store phase. It reads no page, and can err only toward `false`.
+    pub fn has_same_settings(&self, other: &Self) -> bool {
+        self.get_cluster_identity() == other.get_cluster_identity()
+            && Arc::ptr_eq(&self.records.revoked_edges, &other.records.revoked_edges)
+            && Arc::ptr_eq(self.get_blocks(), other.get_blocks())
+            && Arc::ptr_eq(self.get_client_rules(), other.get_client_rules())
+            && Arc::ptr_eq(self.get_site_settings(), other.get_site_settings())
+            && self.get_takedown_version() == other.get_takedown_version()
+            && self.get_store_phase() == other.get_store_phase()
+    }
+
     pub fn is_revoked(&self, edge: &str) -> bool {
         self.records.revoked_edges.contains(edge)
     }

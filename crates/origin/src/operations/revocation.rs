@@ -82,7 +82,7 @@ impl Revocations {
             stored_keys: Arc::new(keys.clone()),
             path: path.clone(),
         };
-        let mut states = catalog.subscribe();
+        let mut states = catalog.subscribe_settings();
         // The snapshot may have been loaded already, and a restored one is all that has its keys.
         states.mark_changed();
         let mut is_stored = stored_text == format_list(&keys);

@@ -34,7 +34,7 @@ pub(super) fn start_indexer(
     catalog: Catalog,
     admission: Admission,
 ) -> Routes {
-    let mut states = catalog.subscribe();
+    let mut states = catalog.subscribe_settings();
     let indexer = Arc::new(BlockIndexer {
         catalog,
         source: Mutex::default(),

@@ -87,7 +87,10 @@ impl UsageExchange {
 
     /// Restores what a restart has lost, once the site has rules.
     async fn copy_balances(&self) {
-        let (mut states, mut views) = (self.catalog.subscribe(), self.catalog.subscribe_cluster());
+        let (mut states, mut views) = (
+            self.catalog.subscribe_settings(),
+            self.catalog.subscribe_cluster(),
+        );
         drop(
             states
                 .wait_for(|state| !state.get_client_rules().is_empty())

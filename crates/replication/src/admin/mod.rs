@@ -149,7 +149,7 @@ pub fn create_routes<F: Future<Output = PrefetchReport> + Send>(
         let handler = post(async |Extension(peer)| reject_outdated_peer(&peer));
         routes.add_route(route, handler)
     });
-    let routes = takedowns::add_routes(routes, replicator.0.catalog.subscribe());
+    let routes = takedowns::add_routes(routes, replicator.0.catalog.subscribe_settings());
     RouteBuilder { replicator, routes }
         .add_handler(queries::get_generation)
         .add_handler(queries::get_capabilities)

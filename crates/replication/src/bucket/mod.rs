@@ -24,6 +24,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -44,6 +45,8 @@ use self::{
     unchecked_objects::UncheckedObjects, uploads::Uploads, writer::OpenEpochs,
 };
 use super::{Replicator, admin::RequestError};
+
+const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What an origin has of the bucket, which is nothing without `store.url`.
 pub struct BucketStore {
@@ -144,11 +147,21 @@ impl Replicator {
         self.0.catalog.subscribe().borrow().clone()
     }
 
-    /// Returns once the state satisfies `condition`, which is never if the catalog has stopped.
+    /// Returns once the state satisfies `condition`, which is never if the catalog has stopped. It notices a
+    /// new store phase at once, and any other change within [`STATE_CHECK_INTERVAL`].
     async fn wait_for_state(&self, condition: impl Fn(&CatalogState) -> bool) {
-        let mut states = self.0.catalog.subscribe();
-        if states.wait_for(|state| condition(state)).await.is_err() {
-            std::future::pending().await
+        let catalog = &self.0.catalog;
+        let (mut states, mut settings) = (catalog.subscribe(), catalog.subscribe_settings());
+        while !condition(&states.borrow_and_update()) {
+            let wait_for_change = async {
+                splitkey_link::wait_for_tick(STATE_CHECK_INTERVAL).await;
+                states.changed().await
+            };
+            tokio::select! {
+                Ok(()) = wait_for_change => {}
+                Ok(()) = settings.changed() => {}
+                else => std::future::pending().await,
+            }
         }
     }
 

@@ -184,6 +184,8 @@ pub struct StateStore {
     position: SharedPosition,
     applied: watch::Sender<Arc<Applied>>,
     catalog: watch::Sender<Arc<CatalogState>>,
+    /// Has the same value as `catalog`, and notifies less often.
+    settings: watch::Sender<Arc<CatalogState>>,
     /// While it is not empty, a task is about to free them.
     replaced_states: Arc<Mutex<Vec<Arc<Applied>>>>,
     log: LogStore,
@@ -213,6 +215,7 @@ impl StateStore {
             position,
             applied: watch::Sender::default(),
             catalog: watch::Sender::default(),
+            settings: watch::Sender::default(),
             replaced_states: Arc::default(),
             snapshot: Mutex::default(),
             log,
@@ -235,6 +238,10 @@ impl StateStore {
 
     pub fn subscribe_catalog(&self) -> watch::Receiver<Arc<CatalogState>> {
         self.catalog.subscribe()
+    }
+
+    pub fn subscribe_settings(&self) -> watch::Receiver<Arc<CatalogState>> {
+        self.settings.subscribe()
     }
 
     /// Waits until the previous incarnation has dropped its state machine.
@@ -395,6 +402,9 @@ impl StateStore {
                 &std::mem::replace(catalog, applied.catalog.clone()),
                 catalog,
             )
+        });
+        self.settings.send_if_modified(|catalog| {
+            !std::mem::replace(catalog, applied.catalog.clone()).has_same_settings(catalog)
         });
         let replaced = self.applied.send_replace(applied);
         let mut states = self.replaced_states.lock();
