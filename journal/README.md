@@ -62,6 +62,7 @@ seen once) and T (faults of the tests).
 - [Deadlines for an origin's disk reads](disk-deadlines.md)
 - [A thousand edges without a full mesh](fleet-size.md)
 - [One silent poll for all tables](table-versions.md)
+- [Heartbeats that wake no origin](batched-calls.md)
 - [How an edge notices a failed origin](origin-failover.md)
 - [Riding out link outages](outages.md)
 - [The peak misses, repeated on one machine](peak-misses.md)

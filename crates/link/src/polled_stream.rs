@@ -126,11 +126,9 @@ impl PolledStream {
 
     async fn receive_records(&mut self) -> io::Result<()> {
         match self.session.read_tls(&mut self.socket) {
-            Ok(_) => drop(
-                self.session
-                    .process_new_packets()
-                    .map_err(io::Error::other)?,
-            ),
+            Ok(_) => {
+                (self.session.process_new_packets()).map_err(io::Error::other)?;
+            }
             Err(error) if error.kind() == WouldBlock => self.wait_for_input().await,
             Err(error) => return Err(error),
         }
