@@ -554,7 +554,7 @@ mod tests {
     use super::*;
     use crate::Authority;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn connection_that_spends_its_task_budget_is_polled_again() -> anyhow::Result<()> {
         let credentials = Authority::generate()?.issue_parsed_credentials(
             Role::Edge,
@@ -563,17 +563,20 @@ mod tests {
         )?;
         let server = RpcServer::new(Routes::default(), credentials.clone(), |_| false);
         let connection = server.admit_connection(credentials.identity()).await?;
-        let start_time = Instant::now();
-        let serving = async move {
-            while start_time.elapsed() < 4 * CHECK_INTERVAL {
+        let start_time = time::Instant::now();
+        let serving = async {
+            time::advance(2 * CHECK_INTERVAL).await;
+            for _ in 0..1000 {
                 tokio::task::coop::consume_budget().await;
             }
         };
-        let task = tokio::spawn(async move {
+        tokio::spawn(async move {
             server
                 .supervise_connection(&connection, serving, || None)
                 .await
-        });
-        time::timeout(Duration::from_secs(20), task).await??
+        })
+        .await??;
+        assert_eq!(start_time.elapsed(), 2 * CHECK_INTERVAL);
+        Ok(())
     }
 }
