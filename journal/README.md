@@ -93,6 +93,7 @@ seen once) and T (faults of the tests).
 - [Archives as records](archives.md)
 - [Publishing 20 times a second](publish-rate.md)
 - [The round trips of a small publish](publish-latency.md)
+- [The CPU time of a small publish](publish-cost.md)
 - [Admission of publishes](publish-admission.md)
 - [Claims for commands that keep losing](claims.md)
 - [Durations on a counter of elapsed time](elapsed-time.md)

@@ -107,5 +107,4 @@ That run and one other ended when publishers got no answer for 20 s, at load ave
 ## Next
 
 - Run both for 30 minutes on an idle machine, and the patch three times.
-- Buckets, and content over 256 KiB, still take the separate requests.
-- A command dials every origin to find the nearest. Remembering it would save seven handshakes and barriers.
+- Content over 256 KiB still takes the separate requests.
