@@ -249,9 +249,9 @@ fn origin_with_a_tag_backlog_refuses_connections_until_it_has_served_the_backlog
         world.origins[0].is_tagging_paused = true;
         for _ in 0..12 {
             for _ in 0..100 {
-                // The whole file would be loaded for a push, and not by the paused taggers.
-                let mut request = Request::for_file(SMALL_FILE);
-                request.range.start = 1;
+                // The responses share their loads, so only this length makes each count with 1 ms.
+                let mut request = Request::for_file(LARGE_FILE);
+                request.range.end = 900_000;
                 world.add_client(Mode::Sha1, vec![request])?;
             }
             world.run_for(SECOND / 2)?;
