@@ -136,7 +136,7 @@ impl Prober {
         let round_trip = self.round_trip.get_estimate().unwrap_or_default();
         self.deferral.as_ref().is_some_and(|deferral| {
             Instant::now() + BASE_PROBE_INTERVAL < deferral.end_time
-                && round_trip.abs_diff(deferral.round_trip) < DISTANCE_MARGIN / 4
+                && round_trip.abs_diff(deferral.round_trip) < DISTANCE_MARGIN / 2
                 && !self.members.has_changed().unwrap_or(false)
                 && self.client.is_connected(&self.origin, Role::Origin)
         })

@@ -92,7 +92,7 @@ impl Edge {
     /// Whether the latest sample is no sign of a longer route.
     fn is_round_trip_confirmed(&self) -> bool {
         (self.samples.front().zip(self.get_round_trip()))
-            .is_some_and(|(latest, least)| *latest <= least + HYSTERESIS)
+            .is_some_and(|(latest, least)| *latest <= least + DISTANCE_MARGIN)
     }
 }
 
@@ -271,7 +271,7 @@ mod tests {
         }
         assert_eq!(fixture.record_sample("near", 1), 300);
         fixture.now += Duration::from_secs(300);
-        let intervals = [7, 7, 5].map(|sample| fixture.record_sample("near", sample));
+        let intervals = [17, 17, 16].map(|sample| fixture.record_sample("near", sample));
         assert_eq!(intervals, [15, 15, 300]);
     }
 
