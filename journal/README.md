@@ -63,6 +63,7 @@ seen once) and T (faults of the tests).
 - [A thousand edges without a full mesh](fleet-size.md)
 - [One silent poll for all tables](table-versions.md)
 - [Heartbeats that wake no origin](batched-calls.md)
+- [Idle links and probes of distance](idle-links.md)
 - [How an edge notices a failed origin](origin-failover.md)
 - [Riding out link outages](outages.md)
 - [The peak misses, repeated on one machine](peak-misses.md)

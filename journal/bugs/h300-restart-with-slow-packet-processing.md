@@ -13,4 +13,7 @@
 
 **One cause of the surplus links.** With a machine for each origin, idle edges went from 7 to 17 links in 20 s, and to 32 under light load. `Candidate::get_latency` adds the barrier latency that an origin announces on its link, and 0 for an origin that has never had one.
 So each origin whose distance a probe has just measured ranks before the linked ones, if their barriers take over about 12 ms; here they took 3 to 91 ms. The edge links to it, learns its barrier latency, and goes on to the next. Each such link may ask for padding: origins sent 2.9 GB of control traffic in a minute.
-This is from reading and the link counts, and no change was tried. An origin without a report could count with the least barrier latency of the others.
+An origin without a report now counts with the median barrier latency of the usable ones. The least would still rank it before most of them. A unit test of the assignment shows at most 10 links of 32.
+
+**That does not fix the restart.** With it and the [paced probes](../idle-links.md), the case took 88 s (one run, at a load average of 200 to 300), and each queue dropped 2,000 packets a second. While no origin accepts clients, an edge tries another one
+every 0.5 s and keeps each link for a minute, so by reading it still links to all 12. Untried: one budget for all of an edge's new connections, and no replacement of a silent link without clients.
