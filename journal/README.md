@@ -20,6 +20,7 @@ seen once) and T (faults of the tests).
 - [The origin's fixed costs](fixed-costs.md)
 - [Wake-ups, and the cost of each](wake-ups.md)
 - [Quiet origins](quiet-origins.md)
+- [The cost of a request on daily traffic](daily-requests.md)
 - [Pipelines that do not drain](pipelines.md)
 - [Tag scheduler](tag-scheduler.md)
 - [The origin's cost per byte on daily traffic](tagging-cost.md)

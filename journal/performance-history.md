@@ -9,10 +9,21 @@ On an idle Zen 3 guest. Release 0.4.0 ran at the same time on the other 16 CPUs,
 | Run | 780c4d24 | 0.4.0 |
 |---|---|---|
 | `hot-image`, as in the manual: GB per origin CPU-second; tagged per delivered byte | 1.97 (1.58-2.75); 1.81 (1.24-2.30) | 2.58 (2.53-2.68); 1.22 (1.18-1.24) |
-| The same with `--warmup 170s`, one run. So the excess ends, but its cause was not traced | 2.91; 1.21 | 2.65; 1.20 |
+| The same with `--warmup 170s`, one run. It has no earlier round (see below) | 2.91; 1.21 | 2.65; 1.20 |
 | `bench-publish unchanged --files 500000`, the last two of five publishes. Not profiled | 1.00 and 0.95 s | 0.38 and 0.51 s |
 | `bench-fleet zipf --duration 30s`, with both fleets on one disk: origin share cold; warm | 10.5%, and 2 failed requests; 1.2% | 8.0%; 1.1% |
 | The same, each alone | 4.1%; 0.38% | 3.9%; 0.40% |
+
+The hot image's loss came from the benchmark. Its rounds share their origins, and each ends by aborting every download, so the [bound on wasted tags](tag-waste.md) made the next round build its reserves
+during the measurement. With 100 clients, one origin and a warm-up of 15 s, side by side on a busy machine whose load doubled during the third round:
+
+| GB per origin CPU-second | Round 1 | Round 2 | Round 3 | Tagged per delivered byte |
+|---|---|---|---|---|
+| 0.4.0, which has no such bound | 1.76 | 1.94 | 0.86 | 0.61 to 0.73 |
+| 0.5.0 | 2.61 | **1.14** | 0.92 | 0.72 to **2.10** |
+| 0.5.0 with `tagging.max_waste_percent = 65535` | 2.29 | 2.25 | 1.21 | 0.70 to 0.83 |
+
+The workload now sets that value. The manual's run with 5,000 clients was not repeated.
 
 ## Against the first working version
 
