@@ -8,10 +8,7 @@ mod roster;
 mod slow_edges;
 mod slow_origins;
 
-use std::{
-    sync::Arc,
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use splitkey_admin_api::credentials::{AssignPlacement, GetAssignedPlacement};
