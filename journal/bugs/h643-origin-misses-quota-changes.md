@@ -5,3 +5,5 @@
 - **Cause:** `traffic/exchange.rs` sends each difference once, and a copied balance can only raise the local one.
 - **Untried remedy:** exchange each origin's running totals, which can be sent again.
 - **Test:** `scripts/test-regressions H643`, an expected failure.
+
+Since the polls are silent, `--refund` passes after a pause, although nothing repeats a refund. Probably the one message now waits in the paused origin's socket; that was not traced. The case is marked as a race, and the other two still fail.

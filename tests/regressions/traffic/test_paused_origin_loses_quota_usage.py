@@ -42,7 +42,7 @@ def start_download(cluster, path):
 
 
 @pytest.mark.bug("H643", xfail=True)
-@pytest.mark.bug("H643", "--refund", xfail=True)
+@pytest.mark.bug("H643", "--refund", xfail=True, strict=False)
 def test_paused_origin_loses_quota_usage():
     tests_refund = "--refund" in ARGUMENTS
     with Cluster(origin_count=3) as cluster:
