@@ -162,3 +162,67 @@ Cores are the sums over all origins. *Tunnel* is the machines' network processes
 - The cold run with 8 origins ended with 5 s of unpaced downloads, which the manual leaves out.
 - Two machines that missed a common start time kept the others idle for four minutes.
 - `tag-load` ends when a handshake fails, which a slow origin's timeout causes. A real client would retry.
+
+### The request rate of release 0.5.0
+
+| Origins | 8 | 16 | 32 (Zen 4, half with 4 cores, commit 26237184) |
+|---|---|---|---|
+| Lowest rate in 5 s, after the ramp: responses; handshakes | 292,000; 49,600 | 299,000; 50,000 | 291,000; 49,600 |
+| p50; p99 of the whole run | 150 ms; 1.4 s | 103 ms; 0.84 s | 184 ms; 2.3 s |
+| The same in the 5 s before the files are replaced | 100 ms; 0.43 s | 86 ms; 0.44 s | 166 ms; 0.85 s |
+| Requests that got 503 | **33,651** | 360 | 8,576 |
+| Cores of all origins before the faults; µs per request | 14.2; 47 | 17.5; 58 | 32.7; 109 |
+
+The busiest origins' tunnels were 90% busy while those origins used 2 of their 8 cores. Eight origins have no slack on this network: with one dead, p99 reached 4.3 s in the last 5 s. Most refusals had the reason `tag_work`, which was not traced.
+Origin share is 12%, because such files are below the [break-even](../docs/performance.md#sizing).
+
+When the whole rate starts at once from idle, eight origins reach it within 4 s and answer no request with 503. p99 is 6 s at first, and under 1 s after 12 s.
+
+## Fourth table: release 0.5.1
+
+Commit c22564fa and release 0.5.0, both with LTO, on 8 origins and 99 edge machines (Zen 5; origins lost 0.4 of 8 cores to other guests on daily traffic). [The manual](../docs/release-day.md#daily-traffic) has the method.
+With the two clusters of question 10, the runs took 266 core-hours. No response was wrong or stale, and no session of daily traffic failed.
+
+| Round | GB | CPU-s: 0.5.1; 0.5.0; nginx | GB per CPU-s | Session p50, ms | Session p99, ms |
+|---|---|---|---|---|---|
+| 1 | 29.0 | 20.7; 31.3; 40.9 | 1.40; 0.93; 0.72 | 102; 95; 112 | 664; 639; 2,195 |
+| 2 | 25.9 | 20.2; 31.6; 36.4 | 1.28; 0.82; 0.72 | 96; 92; 106 | 672; 688; 1,704 |
+| 3 | 28.1 | 19.8; 30.6; 39.5 | 1.42; 0.92; 0.72 | 103; 93; 117 | 729; 721; 2,032 |
+
+Half of the machines finished after 30.0 s, 90% after 30.4 s and the last after 39 s, in both releases; the last ones were mirror scans. With nginx: 30.1 s, 34 to 36 s, and 71 to 137 s.
+The origins' machines were idle for 90% of the time, waiting for requests; they computed for 2%, sent for 4%, lost 5% to other guests and never waited for a disk.
+
+Cores of all origins, as means of the three rounds. A fleet's idle figure is from the other fleet's rounds.
+
+| Run | All | Tags | Relay | Control | Consensus | Barriers | Limit | From it |
+|---|---|---|---|---|---|---|---|---|
+| 300 idle edges, 0.5.0 | 0.43 | 0 | 0.03 | 0.30 | 0.06 | 0.02 | | |
+| The same, 0.5.1 | 0.14 | 0 | 0.02 | 0.07 | 0.03 | under 0.01 | | |
+| Daily traffic, 0.5.0 | 1.03 | 0.16 | 0.32 | 0.35 | 0.08 | 0.09 | 0.20 | 5.1 times |
+| The same, 0.5.1 | 0.67 | 0.15 | 0.30 | 0.11 | 0.03 | 0.05 | 0.20 | 3.3 times |
+| 300,000 requests a second, 0.5.1 | 12.9 | 0 | 10.9 | 0.6 | 0.7 | 0.2 | 10.2 | 1.3 times |
+
+Each change was measured by itself only on one busy machine: [the tables](table-versions.md), [heartbeats](batched-calls.md), [idle links](idle-links.md), [idle origins](quiet-origins.md), [daily requests](daily-requests.md) and [publishes](publish-cost.md).
+[H803](bugs/h803-concentration-ignores-packet-rate.md) has the changes for high request rates.
+
+**The pause after a read saves no relay time here.** The two busy origins' relay threads slept 530 and 590 times a second instead of 1,540 and 860, and took 0.31 cores instead of 0.29. The barriers' halving may be due to it or to the smaller quorum; they were not separated.
+It costs a session 4 to 10 ms. The guess that wake-ups dominate a lightly loaded relay thread was wrong: a profile of 0.5.0 on Zen 4 has a fifth of that thread's time in HMAC, an eighth in `sendto`, which wakes the tunnel, and a tenth in `ppoll`.
+
+**A small publish** cost 54 ms of the origins' CPU time, against 75 ms in 0.5.0 (three rounds and two of 300 publishes, less each fleet's background). Their latencies cannot be compared: p50 was 0.51 s against 0.21 s, but the new fleet's leader was 90 ms from the publisher and from the other four voters, and the old one's was beside them.
+
+### What stands in the way
+
+| Part | Cores | Measurement | Next step |
+|---|---|---|---|
+| Relay threads of the two busy origins | 0.28 | 160 µs for each request, handshakes and small files' tags included; a saturated worker needs 35. Fewer wake-ups did not help | Fewer writes: a session still causes about six, each 30 to 60 µs with cold caches and a tunnel |
+| Tags | 0.15 | Each delivered byte is [tagged once](daily-requests.md), at the kernels' rate for unshared records | None |
+| The idle fleet | 0.14 | Heartbeats and their forwards, Raft's heartbeats, and a timed disk read each second | Forward only changes; stop timing an idle disk |
+| Barriers | 0.05 | 220 to 280 rounds a second on each busy origin | None without clocks |
+| Control threads under traffic | 0.04 | Descriptors and three publishes; not profiled | |
+
+### Mistakes
+
+- nginx took a third more CPU time than on the machines of the third table, and 0.5.0 the same. Why was not traced; the hosts that its clients used then were not recorded. So part of the ratio's rise from 0.96 is not this release's.
+- The phase that was to time the idle fleets was discarded: 10 minutes after their start, both began to read their disks and took 0.15 cores more. By its time that is the first scrub; it was not profiled.
+- A profile of the new release was lost, because the command stopped six origins too early.
+- The 1,000 edges of question 11 ran on [one machine](release-0.5.1-benchmarks.md).
