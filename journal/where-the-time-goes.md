@@ -217,6 +217,7 @@ It costs a session 4 to 10 ms. The guess that wake-ups dominate a lightly loaded
 | Relay threads of the two busy origins | 0.28 | 160 µs for each request, handshakes and small files' tags included; a saturated worker needs 35. Fewer wake-ups did not help | Fewer writes: a session still causes about six, each 30 to 60 µs with cold caches and a tunnel |
 | Tags | 0.15 | Each delivered byte is [tagged once](daily-requests.md), at the kernels' rate for unshared records | None |
 | The idle fleet | 0.14 | Heartbeats and their forwards, Raft's heartbeats, and a timed disk read each second | Forward only changes; stop timing an idle disk |
+| The scrub, which the rounds leave out | 0.15 | Each origin verifies 16 MiB a second of local blobs | A rate that follows the size of the store |
 | Barriers | 0.05 | 220 to 280 rounds a second on each busy origin | None without clocks |
 | Control threads under traffic | 0.04 | Descriptors and three publishes; not profiled | |
 
