@@ -5,10 +5,11 @@ use std::{
     net::TcpStream,
     os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::BytesMut;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -24,6 +25,9 @@ const SEALING_PING: u64 = RELEASE_PING_FLAGS | 1 << 57;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-splitkey-relay";
 /// An empty send buffer keeps at most this capacity.
 const MAX_IDLE_CAPACITY: usize = 4096;
+/// An edge may not ping a spare link for minutes. These probes find an origin that has rebooted without
+/// closing it, and wake none of that origin's threads.
+const EDGE_TCP_KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(20));
 
 /// A non-blocking socket and its established TLS session. Any error ends the link.
 pub struct RelayStream {
@@ -49,6 +53,7 @@ pub struct RelayStream {
 impl RelayStream {
     pub fn from_client(stream: ClientStream) -> io::Result<Self> {
         let (socket, session) = stream.into_inner();
+        SockRef::from(&socket.socket).set_tcp_keepalive(&EDGE_TCP_KEEP_ALIVE)?;
         Ok(Self {
             trust_signal: Some(socket.trust_signal),
             ..Self::new(socket.socket.into_std()?, session.into())?
