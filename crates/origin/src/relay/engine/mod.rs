@@ -520,8 +520,7 @@ impl Engine {
         for (key, transition) in sink.transitions {
             self.update(key, now, |_, _| transition);
         }
-        if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL && !self.idle_ticks.is_idle(now)
-        {
+        if now >= self.backlog_sampled_at + BACKLOG_SAMPLE_INTERVAL {
             self.backlog_sampled_at = now;
             // A sample visits every link, which costs more than a request at light load.
             if self.environment.handle.take_backlog_hint() || self.has_tag_delays {
