@@ -43,6 +43,9 @@ pub struct ItemizedList {
     pub(super) changes: ChangeList,
     /// The written files that existed before rsync changed their content or their permissions.
     pub(super) updated_files: BTreeSet<CatalogPath>,
+    pub(super) directories_with_new_mode: BTreeSet<CatalogPath>,
+    /// The written paths that have a line without a changed attribute, as `rsync -ii` prints.
+    pub(super) unchanged_paths: BTreeSet<CatalogPath>,
     /// The first reason why rsync may have changed a path that `changes` lacks.
     pub(super) doubt: Option<String>,
     /// A job that writes them declares that the directory has every path of its archive.
@@ -149,8 +152,12 @@ impl ItemizedList {
         if &item[2] == b"d" && has_new_mode {
             // It may have become public, and rsync does not list its content.
             self.add_doubt(|| format!("the directory {path} has a new mode"));
+            self.directories_with_new_mode.insert(path.clone());
         } else if &item[2] == b"f" && (has_new_mode || (!is_new && b"<>".contains(&item[1][0]))) {
             self.updated_files.insert(path.clone());
+        }
+        if item[3].trim_ascii().is_empty() {
+            self.unchanged_paths.insert(path.clone());
         }
         self.changes.insert_written_path(path);
         Ok(true)

@@ -96,6 +96,10 @@ pub(super) struct WriteFilter {
     /// The entries that rollbacks have replaced since the job's last publish.
     reverted: HashMap<CatalogPath, Vec<Entry>>,
     private_directories: Option<BTreeSet<CatalogPath>>,
+    /// `private_directories` lacks those that have arrived before a publish without this list.
+    directories_with_new_mode: BTreeSet<CatalogPath>,
+    /// The listed paths and their ancestors, whose status change time says nothing about their mode.
+    listed_directories: HashSet<CatalogPath>,
 }
 
 impl Planner<'_> {
@@ -109,7 +113,10 @@ impl Planner<'_> {
         source: &LocalPaths<'_>,
     ) -> Result<Option<WriteFilter>> {
         // A job that saves rsync's output only afterwards has listed files that are older than the list.
-        let mut listed = (itemized.changes.written.iter()).chain(&itemized.changes.removed);
+        let ChangeList {
+            written, removed, ..
+        } = &itemized.changes;
+        let mut listed = written.difference(&itemized.unchanged_paths).chain(removed);
         let Some(list_creation) = (itemized.creation)
             .filter(|creation| listed.all(|path| creation.precedes_change(source, path)))
         else {
@@ -155,7 +162,11 @@ impl Planner<'_> {
             }
         }
         lost.extend(list.written.iter().cloned());
+        let listed = list.written.iter().chain(&list.removed);
+        let ancestors = listed.flat_map(CatalogPath::iter_ancestors);
         Ok(Some(WriteFilter {
+            directories_with_new_mode: itemized.directories_with_new_mode.clone(),
+            listed_directories: ancestors.chain(list.written.iter().cloned()).collect(),
             list_creation,
             written: lost,
             reverted,
@@ -163,27 +174,43 @@ impl Planner<'_> {
         }))
     }
 
-    /// Returns those of `paths` that a command has written or removed since `generation`. Expiry does not count.
+    /// Returns those of `paths` that a command has written or removed since `generation`, or whose parent it has
+    /// removed or replaced. Expiry does not count.
     async fn select_changed_paths(
         self,
         paths: &[CatalogPath],
         generation: u64,
     ) -> Result<Vec<&CatalogPath>> {
+        let parents = BTreeSet::from_iter(paths.iter().flat_map(CatalogPath::iter_ancestors));
+        let compared = Vec::from_iter(paths.iter().cloned().chain(parents));
         let (earlier, current) = tokio::try_join!(
-            self.session.get_entries(generation, paths),
-            self.session.get_entries(self.generation, paths)
+            self.session.get_entries(generation, &compared),
+            self.session.get_entries(self.generation, &compared)
         )?;
-        let entries = paths.iter().zip(earlier.into_iter().zip(current));
-        Ok(Vec::from_iter(entries.filter_map(
-            |(path, (earlier, current))| {
-                (earlier != current && (is_permanent(&earlier) || is_permanent(&current)))
-                    .then_some(path)
-            },
-        )))
+        // For each changed path, whether it is now a permanent directory.
+        let mut changes = HashMap::new();
+        for ((path, earlier), current) in compared.iter().zip(earlier).zip(current) {
+            if earlier != current && (is_permanent(&earlier) || is_permanent(&current)) {
+                changes.insert(path, current == Some(Content::Directory.into()));
+            }
+        }
+        Ok(Vec::from_iter(paths.iter().filter(|path| {
+            changes.contains_key(path)
+                || (path.iter_ancestors()).any(|parent| changes.get(&parent) == Some(&false))
+        })))
     }
 }
 
 impl WriteFilter {
+    /// `directory` has a status change time after the list's creation.
+    fn may_have_been_private(&self, directory: &CatalogPath) -> bool {
+        self.directories_with_new_mode.contains(directory)
+            || match &self.private_directories {
+                Some(paths) => paths.contains(directory),
+                None => !self.listed_directories.contains(directory),
+            }
+    }
+
     /// Returns the paths at which `directories` differ from `published` and the site stays as it is, and warns of them.
     pub fn select_kept_paths(
         &self,
@@ -201,10 +228,8 @@ impl WriteFilter {
                     continue;
                 }
                 let has_changed = self.list_creation.precedes_change(source, &path);
-                let may_have_been_private =
-                    || (self.private_directories.as_ref()).is_none_or(|own| own.contains(&path));
                 if entry.content == Content::Directory
-                    && (is_disclosed || (has_changed && may_have_been_private()))
+                    && (is_disclosed || (has_changed && self.may_have_been_private(&path)))
                 {
                     disclosed.insert(path.clone());
                 }
