@@ -11,7 +11,7 @@ use splitkey_admin_api::publishing::{
     BeginStaged, Call, Commit, MAX_INLINE_SIZE, PublishSmall, Request,
 };
 use splitkey_catalog::{
-    Command, PreparedCommit, catch_async_read_error,
+    ClusterView, Command, PreparedCommit, catch_async_read_error,
     state::{FormatVersion, Rejection, StorePhase},
 };
 use splitkey_link::{Endpoint, Grant, PeerIdentity, Role, rpc::Route};
@@ -197,8 +197,7 @@ async fn prepare_commit(
             return Err(Rejection::UnknownPublication.into());
         }
         if uses_bucket {
-            upload_to_bucket(replicator, contents).await?;
-            (replicator.store_on_majority(&view, blobs[..].into())).await?;
+            upload_to_bucket(replicator, &view, &blobs, contents).await?;
         } else {
             (replicator.push_to_members(&view, blobs.clone(), contents)).await?;
         }
@@ -216,19 +215,29 @@ async fn prepare_commit(
     Ok((prepared, command.require_unaborted(id), view.voters_version))
 }
 
-/// The upload outlasts [`BUCKET_TIMEOUT`] and the request, because only a recorded object is sure to be collected.
+/// Uploads `contents`, and checks that the bucket has all of `blobs`. The upload outlasts [`BUCKET_TIMEOUT`] and the
+/// request, because only a recorded object is sure to be collected.
 async fn upload_to_bucket(
     replicator: &Replicator,
+    view: &ClusterView,
+    blobs: &[BlobRef],
     contents: Vec<(BlobRef, Bytes)>,
 ) -> Result<(), RequestError> {
+    if blobs.is_empty() {
+        return Ok(());
+    }
     let uploader = replicator.clone();
     let upload = async move { uploader.upload_contents_to_bucket(contents).await };
     let task = tokio::spawn(catch_async_read_error(upload));
-    let result = match timeout(BUCKET_TIMEOUT, task).await {
-        Ok(Ok(Ok(result))) => result,
-        _ => Err(RequestError::Unavailable(format!(
-            "the upload to the bucket has not completed within {BUCKET_TIMEOUT:?}"
-        ))),
+    let store_blobs = async {
+        let result = task.await.map_err(RequestError::from_transient)?;
+        result.map_err(RequestError::from_transient)??;
+        replicator.store_on_majority(view, blobs.into()).await
     };
+    let result = (timeout(BUCKET_TIMEOUT, store_blobs).await).unwrap_or_else(|_| {
+        Err(RequestError::Unavailable(format!(
+            "the upload to the bucket has not completed within {BUCKET_TIMEOUT:?}"
+        )))
+    });
     result.inspect_err(|_| replicator.record_upload_failure())
 }
