@@ -28,6 +28,7 @@ use crate::cluster_guard::check_peer_cluster;
 
 const LIST_FILE: &str = "revoked";
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Revocations {
@@ -125,6 +126,10 @@ impl Revocations {
                 let report_error =
                     |error: &_| tracing::warn!("cannot write {}: {error}", path.display());
                 is_stored = store.await.inspect_err(report_error).is_ok();
+                if !is_stored {
+                    let _ = tokio::time::timeout(WRITE_RETRY_INTERVAL, states.changed()).await;
+                    states.mark_changed();
+                }
             }
         };
         splitkey_link::spawn_supervised(async {
