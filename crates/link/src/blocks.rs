@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use splitkey_network::{Bucket, BucketHashes};
 
 use crate::{
-    Rate, Role,
-    rpc::{Limits, Route, Rpc},
+    Endpoint, Rate, Role,
+    rpc::{Client, Error, Limits, Route, Rpc},
 };
 
 /// The default is that of a site that has never blocked a network.
@@ -26,7 +26,7 @@ impl BlockListVersion {
 
 /// Its path ends with the tag of the version that this origin last reported, or with any other word.
 /// The origin replies with its [`BlockListVersion`] once that has another tag, or after
-/// [`MAX_POLL_WAIT`]. Only edges of release 0.5.0 call it.
+/// [`MAX_POLL_WAIT`]. It is called only if the edge or the origin runs release 0.5.0.
 pub const POLL_ROUTE: Route = Route {
     path: "/edge/blocks/poll/{tag}",
     roles: &[Role::Edge],
@@ -41,6 +41,16 @@ pub const POLL_ROUTE: Route = Route {
 
 /// Below the route's timeout, and so long that the polls add 1% to an edge's heartbeats.
 pub const MAX_POLL_WAIT: Duration = Duration::from_secs(110);
+
+pub(crate) async fn poll_blocks(
+    client: &Client,
+    origin: &Endpoint,
+    known_version: Option<BlockListVersion>,
+) -> Result<BlockListVersion, Error> {
+    let tag = known_version.map_or("none".into(), |version| version.format_tag());
+    let path = POLL_ROUTE.path.replace("{tag}", &tag);
+    client.call(origin, Role::Origin, &path, &()).await
+}
 
 /// Returns some of the buckets that differ from the edge's, as of a read barrier, so that no origin
 /// can take an edge back to an earlier list.

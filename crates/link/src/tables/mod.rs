@@ -24,6 +24,7 @@ use self::{
 };
 use crate::{
     ClusterIdentity, Endpoint, Role,
+    blocks::{BlockListVersion, poll_blocks},
     cluster_follower::ClusterFollower,
     fleet::{AnnounceVersion, VERSION_INTERVAL},
     revocation::{PollRevocations, RevocationTable},
@@ -59,8 +60,9 @@ struct PollState {
     known_versions: Option<TableVersions>,
     next_poll_time: Option<Instant>,
     was_forbidden: bool,
-    /// The last two are only for release 0.5.0.
+    /// The last three are only for release 0.5.0.
     revocation_version: Option<u64>,
+    block_version: Option<BlockListVersion>,
     release_time: Option<Instant>,
 }
 
@@ -221,8 +223,13 @@ impl TableFollower {
             return sleep(PollTables::MAX_WAIT).await;
         }
         state.next_poll_time = Some(Instant::now() + RETRY_DELAY);
+        let is_edge = self.client.credentials().identity().role == Role::Edge;
+        let wait_for_block = async {
+            let poll = poll_blocks(&self.client, origin, state.block_version);
+            state.block_version = poll.await.ok();
+        };
         let wait_for_revocation = async {
-            if self.client.credentials().identity().role == Role::Edge
+            if is_edge
                 && (state.release_time).is_none_or(|time| time.elapsed() >= VERSION_INTERVAL)
                 && (self
                     .client
@@ -240,6 +247,10 @@ impl TableFollower {
                 Err(_) => state.release_time = None,
             }
         };
-        let _ = timeout(LEGACY_POLL_INTERVAL, wait_for_revocation).await;
+        tokio::select! {
+            () = wait_for_revocation => {}
+            () = wait_for_block, if is_edge => {}
+            () = sleep(LEGACY_POLL_INTERVAL) => {}
+        }
     }
 }
