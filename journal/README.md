@@ -170,3 +170,4 @@ seen once) and T (faults of the tests).
 - [One saturated worker: the figures of commit 0bbc685](one-worker-figures.md)
 - [Figures of release 0.2.0](release-0.2.0-figures.md)
 - [Earlier and repeated figures](performance-history.md)
+- [Benchmarks of release 0.5.1](release-0.5.1-benchmarks.md)
