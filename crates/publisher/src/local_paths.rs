@@ -49,13 +49,16 @@ impl LocalPaths<'_> {
 
     /// Tells whether `path` may exist, and no symlink leads to it.
     pub fn is_reachable(&self, path: &CatalogPath) -> bool {
-        !self.lacks_path(path)
-            && !(path.iter_ancestors())
-                .take_while(|parent| parent != self.prefix)
-                .any(|parent| {
-                    self.read_metadata(&parent)
-                        .is_ok_and(|own| own.is_symlink())
-                })
+        !self.lacks_path(path) && !self.is_behind_symlink(path)
+    }
+
+    pub fn is_behind_symlink(&self, path: &CatalogPath) -> bool {
+        (path.iter_ancestors())
+            .take_while(|parent| parent != self.prefix)
+            .any(|parent| {
+                self.read_metadata(&parent)
+                    .is_ok_and(|own| own.is_symlink())
+            })
     }
 
     /// Returns those of `files` that have a hard link which `list` does not write. Unless a file was changed in

@@ -117,9 +117,12 @@ impl Planner<'_> {
             written, removed, ..
         } = &itemized.changes;
         let mut listed = written.difference(&itemized.unchanged_paths).chain(removed);
-        let Some(list_creation) = (itemized.creation)
-            .filter(|creation| listed.all(|path| creation.precedes_change(source, path)))
-        else {
+        let Some(list_creation) = (itemized.creation).filter(|creation| {
+            // Behind a symlink, the time is that of another path.
+            listed.all(|path| {
+                creation.precedes_change(source, path) || source.is_behind_symlink(path)
+            })
+        }) else {
             return Ok(None);
         };
         let prefix = source.prefix;
