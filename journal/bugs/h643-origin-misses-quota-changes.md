@@ -6,4 +6,4 @@
 - **Untried remedy:** exchange each origin's running totals, which can be sent again.
 - **Test:** `scripts/test-regressions H643`, an expected failure.
 
-Since the polls are silent, `--refund` passes after a pause of 10 s, although nothing repeats a refund. After one of 23 s it failed in 4 runs of 4. Probably the one message waits in the paused origin's socket unless a ping closes the connection first; that was not traced. The case is marked as a race, and the other two still fail.
+Since the polls are silent, a refund survives a pause of 10 s. Probably the one message waits in the paused origin's socket; that was not traced. A pause of 23 s lost it in 4 of 4 runs, so `--refund` uses that.

@@ -1,7 +1,7 @@
 """TRF-3: an origin that was paused or cut off for over 5 s never learns what clients used or returned meanwhile.
 
 Trigger: one of three origins is paused for 12 s. Meanwhile a client uses up its `bytes_per_day`. With `--refund`, the
-client instead aborts a download that began before the pause, and that is larger than its quota.
+pause takes 23 s, and the client instead aborts a download that began before it, and that is larger than its quota.
 Expected: every origin refuses the client afterwards; with `--refund`, none does.
 Got: the origin that was paused grants a second whole quota at the same edge. With `--refund`, it answers 403 until
 00:00 UTC to a client that has received under a quarter of its quota.
@@ -42,7 +42,7 @@ def start_download(cluster, path):
 
 
 @pytest.mark.bug("H643", xfail=True)
-@pytest.mark.bug("H643", "--refund", xfail=True, strict=False)
+@pytest.mark.bug("H643", "--refund", xfail=True)
 def test_paused_origin_loses_quota_usage():
     tests_refund = "--refund" in ARGUMENTS
     with Cluster(origin_count=3) as cluster:
@@ -64,7 +64,7 @@ def test_paused_origin_loses_quota_usage():
         else:
             statuses = count_statuses(cluster, "/package", 8)
             require_condition(statuses == {200: 4, 403: 4}, f"the quota gave the statuses {statuses}")
-        time.sleep(7)
+        time.sleep(20 if tests_refund else 7)
         signal_node(cluster, origin, signal.SIGCONT)
         cluster.wait_until_ready(origin)
         time.sleep(8)
