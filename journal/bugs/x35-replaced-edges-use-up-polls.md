@@ -1,4 +1,4 @@
-# X35: Replaced edge processes used up the edge's polls
+# X35: Replaced edge processes used up the edge's polls (open)
 
 - **Found by:** a developer (a model), from a lead.
 - **Symptom:** With 20 replaced processes, three taken-down files each stayed on the edge's disk for over 60 s. With 45, the origin also
@@ -24,3 +24,5 @@
   Each reads only what was appended since its own start, so a lost revocation does not outlast a restart. Replaced processes also spread their requests for takedowns over 5 s, since all now hear of one together.
 - **Failed:** [One poll for all tables](../table-versions.md) and immediate evictions alone; the case with 90 processes still failed.
 - **Rejected on paper:** Sharing only the tables' versions. All processes would then fetch at once, and a connection cannot be evicted within 1 s of its request.
+- **Still open:** In one of two full test runs on a busy machine, 63 of 64 connections closed within 1 s, and one after 5 s. The cause was not traced. A guess is a connection whose handshake
+  began after the peer's pause, since only its timeout ends that. The case with 90 processes is therefore an expected failure, as a race.

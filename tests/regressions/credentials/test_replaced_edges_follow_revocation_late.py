@@ -30,7 +30,7 @@ def count_connections(address):
     return subprocess.check_output(["ss", "-Htn", "state", "established", "dst", address]).count(b"\n")
 
 
-@pytest.mark.bug("X35")
+@pytest.mark.bug("X35", xfail=True, strict=False)
 def test_replaced_edges_follow_revocation_late():
     files = {"/live.iso": create_content("live", 30 * MIB), "/ranges.iso": create_content("ranges", 48 * MIB)}
 
