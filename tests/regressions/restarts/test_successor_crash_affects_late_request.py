@@ -10,6 +10,7 @@ With --refusal, the request arrives after the kill. Expected: 503 in about `barr
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -25,6 +26,19 @@ SETTINGS = [
     "publishing.minimum_retention=0s",
     "publishing.audit_interval=1s",
 ]
+
+
+def pause_process(pid):
+    """`kill` returns before the threads have stopped, and until then they still answer."""
+    os.kill(pid, signal.SIGSTOP)
+
+    def is_stopped():
+        try:
+            return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+        except OSError:
+            return False
+
+    require_condition(measure_wait_time(is_stopped, 30, interval=0.01) is not None, f"process {pid} did not stop")
 
 
 @pytest.mark.bug("B51", "--refusal")
@@ -43,7 +57,7 @@ def test_successor_crash_affects_late_request():
         require_condition(result.returncode == 0, result.output)
         if "--refusal" in ARGUMENTS and not IS_CONTROL:
             if "--pause" in ARGUMENTS:
-                os.kill(max(cluster.list_pids(origin)), signal.SIGSTOP)
+                pause_process(max(set(cluster.list_pids(origin)).difference(replaced_pids)))
             else:
                 kill_successor(cluster, origin, replaced_pids)
             start_time = time.monotonic()
