@@ -3,8 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use splitkey_link::{Credentials, Endpoint, Listeners, NodeListener, fleet::EdgeLoad};
-use tokio::{runtime, sync::mpsc};
+use splitkey_link::{
+    Credentials, Endpoint, Listeners, NodeListener,
+    fleet::{EdgeLoad, Member},
+};
+use tokio::{
+    runtime,
+    sync::{mpsc, watch},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -89,14 +95,12 @@ impl EdgeNode {
         };
         let relay = relay::start(config.relay.clone(), inputs, listeners)
             .context("keys `https_address` and `relay`")?;
-        let (mut members, origins) = (control.subscribe_members(), control.subscribe_origins());
         let task_relay = relay.clone();
-        splitkey_link::spawn_supervised(async move {
-            while members.changed().await.is_ok() {
-                let edge_count = members.borrow_and_update().len();
-                task_relay.set_fleet_size(edge_count, origins.borrow().len());
-            }
-        });
+        splitkey_link::spawn_supervised(follow_fleet_size(
+            control.subscribe_members(),
+            control.subscribe_origins(),
+            move |edge_count, origin_count| task_relay.set_fleet_size(edge_count, origin_count),
+        ));
         let plain_http = (config.http_address).map(|_| Arc::<PlainHttpTable>::default());
         if let Some((address, table)) = config.http_address.zip(plain_http.as_ref()) {
             let listener = listeners.bind(address).context("key `http_address`")?;
@@ -237,6 +241,21 @@ impl EdgeNode {
     }
 }
 
+/// Calls `set_size` with the numbers of edges and origins whenever either list changes.
+async fn follow_fleet_size(
+    mut members: watch::Receiver<Arc<Vec<Member>>>,
+    mut origins: watch::Receiver<Vec<Endpoint>>,
+    set_size: impl Fn(usize, usize),
+) {
+    while let Ok(()) = tokio::select! {
+        result = members.changed() => result,
+        result = origins.changed() => result,
+    } {
+        let edge_count = members.borrow_and_update().len();
+        set_size(edge_count, origins.borrow_and_update().len());
+    }
+}
+
 /// Fills and peers' requests have their own runtime, so that they never delay a heartbeat.
 fn start_fill_runtime(config: &EdgeConfig) -> std::io::Result<&'static runtime::Runtime> {
     let runtime = runtime::Builder::new_multi_thread()
@@ -254,4 +273,28 @@ fn start_fill_runtime(config: &EdgeConfig) -> std::io::Result<&'static runtime::
         .build()?;
     splitkey_link::retain_blocking_threads(runtime.handle());
     Ok(Box::leak(Box::new(runtime)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn fleet_size_includes_origins_that_follow_the_members() {
+        let (members, origins) = (watch::Sender::default(), watch::Sender::default());
+        let size = Cell::new(None);
+        let mut follower = std::pin::pin!(follow_fleet_size(
+            members.subscribe(),
+            origins.subscribe(),
+            |edge_count, origin_count| size.set(Some((edge_count, origin_count))),
+        ));
+        members.send_replace(Arc::default());
+        assert!(futures::poll!(&mut follower).is_pending());
+        assert_eq!(size.get(), Some((0, 0)));
+        origins.send_replace(vec![Endpoint::default(); 3]);
+        assert!(futures::poll!(&mut follower).is_pending());
+        assert_eq!(size.get(), Some((0, 3)));
+    }
 }
