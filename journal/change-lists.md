@@ -77,3 +77,19 @@ A wrong guess: B231's check that the directory equals the site in all unlisted p
 | rsync's list without marks | 0.05 to 0.06 | 0.10 to 0.15 | 0.05 to 0.14 | 0.55 to 0.93 |
 | `--files-from` and `--remove-from` | 0.05 to 0.06 | 0.04 to 0.05 | 0.06 to 0.07 | 0.05 to 0.10 |
 | No list | 0.12 to 0.15 | 0.10 to 0.11 | 0.61 to 0.95 | 0.59 to 1.08 |
+
+## Lists without marks
+
+The job of release 0.5.0 writes no marks. A difference that its list does not name is a change that an interrupted rsync has not printed, a local file, or another command's work.
+A filter by status change times tried to tell these apart, and caused W1070, W1120, W1121, W1124 and W1160 to W1162: times also change for other reasons, and each fallback published everything.
+
+Now such a job writes what release 0.5.0 did, repeats its own undone writes, and withdraws private paths. It moves a symlink that the site has too, which discloses nothing and is what W600 lost.
+It still compares the whole directory, and every run names each other difference with the remedy. The filter and its record of private directories are deleted.
+
+| Rejected | Why |
+|---|---|
+| Refusing any unlisted difference | A job with one local file would stop at the upgrade, and every job at an interrupted rsync |
+| Updating every file that the site has | It overwrites another directory's version of a path (W905) |
+| A record of the source at the last run | A new local file and an unprinted one still look alike, and the first run after the upgrade has no record |
+
+Cost: after an interrupted rsync, a new link or directory that it has not printed waits for a full publish. A job with marks has no such gap.

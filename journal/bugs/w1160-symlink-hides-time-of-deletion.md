@@ -5,4 +5,5 @@
 - **Cause:** a listed path that is older than the list's file turns the filter of [W905](w905-unmarked-list-writes-unlisted-paths.md) off. The times of the deleted paths were read through the new symlink.
 - **Fix:** a path behind a symlink is no sign that the list was saved after rsync.
 - **Cost:** one `lstat` for each ancestor of a listed path that is older than the list.
+- **Replaced by:** [the rule for lists without marks](../change-lists.md#lists-without-marks), which reads no times.
 - **Test:** `scripts/test-regressions W1160`.

@@ -8,4 +8,5 @@
   and was private at the last run, which the cache records. The other differences get a warning.
 - **Rejected:** the time of the previous publish, which a local file follows too. Equal modification and status change times as the sign of a local file, which `mv` and `cp -p` defeat. Writing no new path, which brings back W600 for symlinks and modes.
 - **Cost:** one `lstat` for each listed or differing path, and one more request. The job logs its writes as well as its removals. [W1070](w1070-unmarked-list-writes-recent-local-file.md) remains.
+- **Replaced by:** [the rule for lists without marks](../change-lists.md#lists-without-marks), which reads no times.
 - **Test:** `scripts/test-regressions W905`. The seeded test of that job expected it to undo a `remove`; its operator now also deletes the directory, so that rsync copies it again.

@@ -12,7 +12,12 @@ use splitkey_catalog::state::{
     CatalogPath, Change, FormatVersion, GenerationArchives, LastPublish, sanitize_description,
 };
 
-use super::{Planner, PublishError, Result, Scanner, planner::PathEntry};
+use super::{
+    Planner, PublishError, Result, Scanner, planner::PathEntry, undone_lists::ignore_expired,
+};
+
+/// Of an inner archive, newest first, in the search for one from another host.
+const MAX_EXAMINED_PUBLISH_COUNT: usize = 16;
 
 /// Returns the description of a publish of the canonical path or URL `root`. Later commands recognize the source by
 /// it, so it is the same in every release.
@@ -106,37 +111,64 @@ impl Planner<'_> {
         if !undecided.is_empty() {
             let (generations, _) = self.session.call(GetHistory {}).await?;
             let author = self.session.client.credentials().identity().name;
-            let is_from_other_host = |archive: &CatalogPath| {
-                let last_publish = archives
-                    .get_last_publish(archive)
-                    .filter(|own| own.prefix == *archive);
-                last_publish.is_some_and(|last_publish| {
-                    last_publish.author != *author
-                        && (omitted.iter()).any(|(path, entry)| {
-                            entry.expiry.is_none()
-                                && archives.find_containing(path) == Some(archive)
-                                && scanner.has_lacked_since(path, last_publish.time)
-                        })
-                })
+            // Returns the paths of `archive` that the directory has lacked since before the Unix time `time`.
+            let list_lacked_paths = |archive: &CatalogPath, time: u64| {
+                let lacked = omitted.iter().filter(|(path, entry)| {
+                    entry.expiry.is_none()
+                        && archives.find_containing(path) == Some(archive)
+                        && scanner.has_lacked_since(path, time)
+                });
+                Vec::from_iter(lacked.map(|(path, _)| path.clone()))
             };
-            foreign.extend(undecided.into_iter().filter(|archive| {
+            for archive in &undecided {
                 let own_root = scanner.get_local_paths().get_disk_path(archive);
                 let [own, suffix] = [
                     describe_publish(&own_root, archive),
                     format!("\" at {archive}"),
                 ]
                 .map(|text| sanitize_description(&text));
-                let mut descriptions = generations.iter().map(|summary| &summary.description);
-                match descriptions
-                    .rfind(|text| text.starts_with("publish ") && text.ends_with(&suffix))
-                {
-                    Some(text) => *text != own || is_from_other_host(archive),
+                let publishes = generations.iter().rev().filter(|summary| {
+                    summary.description.starts_with("publish ")
+                        && summary.description.ends_with(&suffix)
+                });
+                let is_foreign = match publishes.clone().next() {
                     // Removals and expiries can push that publish out of the history.
                     None => archives.is_published_below(archive, scanner.prefix),
-                }
-            }));
+                    Some(last) if last.description != own => true,
+                    // Another host can have a directory at the same path.
+                    Some(_) => {
+                        let mut is_foreign =
+                            archives.get_last_publish(archive).is_some_and(|last| {
+                                last.prefix == *archive
+                                    && last.author != *author
+                                    && !list_lacked_paths(archive, last.time).is_empty()
+                            });
+                        for publish in publishes.take(MAX_EXAMINED_PUBLISH_COUNT) {
+                            let paths = list_lacked_paths(archive, publish.published_at);
+                            if is_foreign || paths.is_empty() {
+                                break;
+                            }
+                            is_foreign = self.has_added_path(publish.generation, &paths).await?;
+                        }
+                        is_foreign
+                    }
+                };
+                foreign.extend(is_foreign.then(|| archive.clone()));
+            }
         }
         Ok(ForeignArchives(foreign))
+    }
+
+    /// Tells whether `generation` is known to have added one of `paths`.
+    async fn has_added_path(self, generation: u64, paths: &[CatalogPath]) -> Result<bool> {
+        let read_entries = async {
+            tokio::try_join!(
+                self.session.get_entries(generation - 1, paths),
+                self.session.get_entries(generation, paths)
+            )
+        };
+        let (before, after) = ignore_expired(read_entries.await, generation)?.unwrap_or_default();
+        Ok((before.iter().zip(after)).any(|(before, after)| before.is_none() && after.is_some()))
     }
 
     pub(super) async fn read_generation_archives(

@@ -3,7 +3,7 @@
 //! It proves nothing by itself: an interrupted rsync makes changes that it never prints, and the next run finds
 //! nothing to do. So a list is complete only if it is one run between the marks that the manual's job writes.
 
-use std::{collections::BTreeSet, fs::Metadata, sync::LazyLock};
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use anyhow::{Result, bail, ensure};
 use regex::bytes::{Captures, Regex};
@@ -12,7 +12,6 @@ use splitkey_catalog::state::{CatalogPath, Escaped};
 use super::{
     ChangeList,
     change_list::{is_comment, iter_text_lines, refuse_byte_order_mark},
-    unlisted_writes::ListCreation,
 };
 
 const BEGIN_MARK: &[u8] = b"# begin";
@@ -44,13 +43,12 @@ pub struct ItemizedList {
     /// The written files that existed before rsync changed their content or their permissions.
     pub(super) updated_files: BTreeSet<CatalogPath>,
     pub(super) directories_with_new_mode: BTreeSet<CatalogPath>,
-    /// The written paths that have a line without a changed attribute, as `rsync -ii` prints.
-    pub(super) unchanged_paths: BTreeSet<CatalogPath>,
+    /// A later line has deleted or replaced one of `updated_files`, so any published file may be its hard link.
+    pub(super) has_unknown_links: bool,
     /// The first reason why rsync may have changed a path that `changes` lacks.
     pub(super) doubt: Option<String>,
     /// A job that writes them declares that the directory has every path of its archive.
     pub(super) has_marks: bool,
-    pub(super) creation: Option<ListCreation>,
 }
 
 /// Removes the ` -> TARGET` of a symlink or the ` => TARGET` of a hard link.
@@ -128,11 +126,6 @@ impl ItemizedList {
         Ok(list)
     }
 
-    /// `metadata` is that of the file that the list was read from.
-    pub fn record_creation(&mut self, metadata: &Metadata) {
-        self.creation = ListCreation::from_metadata(metadata);
-    }
-
     fn add_doubt(&mut self, describe_doubt: impl FnOnce() -> String) {
         self.doubt.get_or_insert_with(describe_doubt);
     }
@@ -140,7 +133,10 @@ impl ItemizedList {
     /// Returns whether `line` has a known form.
     fn add_line(&mut self, line: &[u8]) -> Result<bool> {
         if let Some(path) = line.strip_prefix(b"*deleting   ") {
-            self.changes.add_removed_path(&decode_escapes(path))?;
+            let path = decode_escapes(path);
+            self.has_unknown_links |=
+                (self.updated_files).contains(&self.changes.parse_path(&path)?);
+            self.changes.add_removed_path(&path)?;
             return Ok(true);
         }
         let Some(item) = ITEM.captures(line) else {
@@ -149,15 +145,13 @@ impl ItemizedList {
         let path = remove_link_target(&item[4], &item[2] == b"L", &item[1] == b"h")?;
         let path = self.changes.parse_path(&decode_escapes(path))?;
         let (is_new, has_new_mode) = (item[3].contains(&b'+'), item[3].contains(&b'p'));
+        self.has_unknown_links |= &item[1] != b"." && self.updated_files.contains(&path);
         if &item[2] == b"d" && has_new_mode {
             // It may have become public, and rsync does not list its content.
             self.add_doubt(|| format!("the directory {path} has a new mode"));
             self.directories_with_new_mode.insert(path.clone());
         } else if &item[2] == b"f" && (has_new_mode || (!is_new && b"<>".contains(&item[1][0]))) {
             self.updated_files.insert(path.clone());
-        }
-        if item[3].trim_ascii().is_empty() {
-            self.unchanged_paths.insert(path.clone());
         }
         self.changes.insert_written_path(path);
         Ok(true)

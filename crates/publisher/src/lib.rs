@@ -31,6 +31,7 @@ mod itemized_list;
 mod list_log;
 mod listed_deletions;
 mod listed_paths;
+mod listed_writes;
 mod local_paths;
 mod lost_withdrawals;
 mod mount_points;
@@ -51,7 +52,6 @@ mod takedown;
 mod tree_update;
 mod uncompared;
 mod undone_lists;
-mod unlisted_writes;
 mod upload;
 
 use std::{

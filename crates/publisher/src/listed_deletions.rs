@@ -6,8 +6,11 @@ use std::collections::HashSet;
 use splitkey_catalog::state::CatalogPath;
 
 use super::{
-    ChangeList, Planner, Result, list_log::ListLog, planner::PathEntry, skipped::report_paths,
-    unlisted_writes::WriteFilter,
+    ChangeList, Planner, Result,
+    list_log::ListLog,
+    listed_writes::{ListedWrites, UNLISTED_REMEDY},
+    planner::PathEntry,
+    skipped::report_paths,
 };
 
 pub struct ListedDeletions {
@@ -15,8 +18,7 @@ pub struct ListedDeletions {
     pub(super) log: Option<ListLog>,
     /// The source lacks a written path. Unless rsync was interrupted, it is the wrong directory.
     pub(super) lacks_written_path: bool,
-    /// If set, the comparison writes only what this job may have changed.
-    pub(super) write_filter: Option<WriteFilter>,
+    pub(super) writes: ListedWrites,
 }
 
 impl ListedDeletions {
@@ -60,7 +62,9 @@ pub(super) fn report_unlisted_paths(unlisted: &[PathEntry]) -> Vec<CatalogPath> 
             .filter(|path| (path.split_last()).is_none_or(|(parent, _)| !paths.contains(&parent))),
     );
     report_paths(outermost.iter(), |path| {
-        format!("the directory lacks {path}, but no list deletes it, so it stays")
+        format!(
+            "the directory lacks {path}, but no list deletes it, so it stays; {UNLISTED_REMEDY} with --delete, or else --exclude it"
+        )
     });
     outermost
 }

@@ -52,7 +52,7 @@ impl LocalPaths<'_> {
         !self.lacks_path(path) && !self.is_behind_symlink(path)
     }
 
-    pub fn is_behind_symlink(&self, path: &CatalogPath) -> bool {
+    fn is_behind_symlink(&self, path: &CatalogPath) -> bool {
         (path.iter_ancestors())
             .take_while(|parent| parent != self.prefix)
             .any(|parent| {

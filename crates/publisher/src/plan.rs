@@ -167,10 +167,8 @@ impl Planner<'_> {
             plan.changes
                 .push(Change::Put(prefix.clone(), Content::Directory.into()));
         }
-        let unwritten = match listed_deletions.and_then(|listed| listed.write_filter.as_ref()) {
-            Some(filter) => {
-                filter.select_kept_paths(directories, &published, &scanner.get_local_paths())?
-            }
+        let unwritten = match listed_deletions {
+            Some(listed) => listed.writes.select_kept_paths(directories, &published)?,
             None => HashSet::new(),
         };
         let mut written_files = Vec::new();

@@ -17,13 +17,10 @@ use super::{
     BucketSource, ChangeList, ItemizedList, ListedDeletions, Plan, Planner, PublishError, Result,
     archives::describe_publish,
     baseline::Baseline,
-    cache_file::find_cache_path,
     list_log::{ListLog, ListedPaths},
     listed_paths::describe_absent_file,
     local_paths::LocalPaths,
     skipped::report_paths,
-    source::SourceDirectory,
-    unlisted_writes::{PrivateDirectories, list_private_directories},
 };
 
 /// The inode number, and for a file its size and modification time.
@@ -42,8 +39,6 @@ pub struct Lists {
     log: Option<ListLog>,
     /// What `log` gets after the commit.
     listed_paths: ListedPaths,
-    /// For rsync's list without marks: the record, and what the current attempt has found.
-    private_directories: Option<(PrivateDirectories, BTreeSet<CatalogPath>)>,
     is_dry_run: bool,
 }
 
@@ -78,14 +73,9 @@ impl Lists {
         let source = LocalPaths { root, prefix };
         let removed_versions = (plain.removed.iter().filter(|_| bucket.is_none()))
             .filter_map(|path| Some((path.clone(), read_version(&source, path)?)));
-        let mut private_directories = None;
         let itemized = itemized.map(|list| {
             let inode = read_version(&source, prefix);
             let key = format!("{root:?} {inode:?} {prefix} {options}");
-            if !list.has_marks && bucket.is_none() {
-                let cache_path = find_cache_path("private-directories-v1", key.as_bytes());
-                private_directories = Some((PrivateDirectories::open(cache_path), BTreeSet::new()));
-            }
             let mut baseline = Baseline::open(key.as_bytes());
             if !is_dry_run {
                 baseline.invalidate();
@@ -101,7 +91,6 @@ impl Lists {
             is_retry: false,
             log: None,
             listed_paths: ListedPaths::default(),
-            private_directories,
             is_dry_run,
         }
     }
@@ -144,21 +133,18 @@ impl Lists {
             .map(|cluster| ListLog::new(cluster, prefix, root));
         self.listed_paths.removed = Vec::from_iter(list.removed.iter().cloned());
         self.listed_paths.written = Vec::from_iter(list.written.iter().cloned());
-        let write_filter = match &self.private_directories {
-            Some((private, _)) => {
-                (planner.create_write_filter(itemized, &list, private, self.log.as_ref(), source))
-                    .await?
-            }
-            None => None,
+        let listed_deletions = match itemized.has_marks {
+            true => None,
+            false => Some(ListedDeletions {
+                list: list.clone(),
+                log: self.log.clone(),
+                lacks_written_path: self.bucket.is_none()
+                    && (list.written.iter())
+                        .any(|path| !list.is_removed(path) && source.lacks_path(path)),
+                writes: (planner.find_listed_writes(itemized, &list, self.log.as_ref(), source))
+                    .await?,
+            }),
         };
-        let listed_deletions = (!itemized.has_marks).then(|| ListedDeletions {
-            list: list.clone(),
-            log: self.log.clone(),
-            lacks_written_path: self.bucket.is_none()
-                && (list.written.iter())
-                    .any(|path| !list.is_removed(path) && source.lacks_path(path)),
-            write_filter,
-        });
         let doubt = (itemized.doubt.clone().or(site_doubt)).or_else(|| match self.bucket {
             Some(_) => Some("rsync has not written the bucket".into()),
             None => find_source_doubt(itemized, &self.plain, &list, source),
@@ -225,17 +211,7 @@ impl Lists {
     }
 
     /// Call it for each attempt that compares the whole source. It names the files that `plan` writes beyond the lists.
-    pub fn record_unlisted_writes(
-        &mut self,
-        planner: Planner<'_>,
-        plan: &Plan,
-        directories: &[SourceDirectory],
-        root: &Path,
-    ) {
-        let prefix = &self.plain.prefix;
-        if let Some((_, found)) = &mut self.private_directories {
-            *found = list_private_directories(directories, &LocalPaths { root, prefix });
-        }
+    pub fn record_unlisted_writes(&mut self, planner: Planner<'_>, plan: &Plan) {
         let listed = &mut self.listed_paths.written;
         let puts = (plan.changes.iter()).filter(|change| change.get_entry().is_some());
         let paths = ListedPaths {
@@ -275,9 +251,6 @@ impl Lists {
             print_diagnostic!(
                 "warning: this list will not be repeated after a restore: cannot record it: {error:#}"
             );
-        }
-        if let Some((record, found)) = self.private_directories {
-            record.save(&found);
         }
         // After a list without marks, the site can have more paths than the source.
         if let Some((_, baseline)) = self.itemized.filter(|(list, _)| list.has_marks) {

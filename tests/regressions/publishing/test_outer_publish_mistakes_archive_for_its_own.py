@@ -44,7 +44,7 @@ def test_outer_publish_deletes_archive_after_its_history_has_expired(tmp_path):
 
 
 @pytest.mark.bug("L902")
-@pytest.mark.bug("L904", "--shared-credential", xfail=True)
+@pytest.mark.bug("L904", "--shared-credential")
 def test_outer_publish_deletes_archive_of_another_host(deployed_cluster, tmp_path):
     cluster, mirror = deployed_cluster, tmp_path / "mirror"
     write_files(mirror, {"hello.txt": b"a", "docs/README": b"readme"} | {f"debian/{n}": b"x" for n in range(50)})
@@ -73,3 +73,33 @@ def test_import_under_another_credential_leaves_its_archive_to_the_outer_job(dep
     write_files(tmp_path, {"debian/index": b"22"})
     run_checked(deployed_cluster, "publish", tmp_path, "--delete")
     assert get_response_status(deployed_cluster, "/debian/pool/old") == 404
+
+
+@pytest.mark.bug("L904", "--import")
+def test_deletion_before_a_publish_of_one_part_leaves_it_to_the_outer_job(deployed_cluster, tmp_path):
+    write_files(tmp_path, dict.fromkeys(["hello.txt", "debian/index", "debian/pool/kept", "debian/pool/old"], b"1"))
+    run_checked(deployed_cluster, "publish", tmp_path / "debian", "--prefix=/debian")
+    (tmp_path / "debian/pool/old").unlink()
+    time.sleep(2)
+    for content, arguments in [(b"22", [tmp_path / "debian", "--prefix=/debian"]), (b"333", [tmp_path, "--delete"])]:
+        write_files(tmp_path, {"debian/index": content})
+        run_checked(deployed_cluster, "publish", *arguments)
+    assert get_response_status(deployed_cluster, "/debian/pool/old") == 404
+
+
+@pytest.mark.bug("L1280", xfail=True)
+def test_outer_publish_deletes_archive_after_its_own_directory_has_changed(deployed_cluster, tmp_path):
+    """As L904, but the outer host has written its part of the directory since. --control leaves that out."""
+    cluster, mirror = deployed_cluster, tmp_path / "mirror"
+    write_files(mirror, {"hello.txt": b"a", "docs/README": b"readme"} | {f"debian/{n}": b"x" for n in range(50)})
+    run_checked(cluster, "publish", mirror)
+    time.sleep(2)
+    mirror.rename(tmp_path / "outer-host")
+    write_files(mirror / "docs", README | {"page": b"page"})
+    run_checked(cluster, "publish", mirror / "docs", "--prefix=/docs")
+    shutil.rmtree(mirror)
+    (tmp_path / "outer-host").rename(mirror)
+    if not IS_CONTROL:
+        write_files(mirror, {"docs/NEWS": b"news"})
+    log_line(cluster.run_command("publish", mirror, "--delete").output)
+    assert get_response_status(cluster, "/docs/page") == 200

@@ -1,7 +1,8 @@
 """PUB-30: after any run of the manual's rsync job that exits with 0, the site equals a full publish.
 
 Between such runs, the job loses its connection, gets a signal or loses the end of its list, and the operator rolls back,
-removes a path or restores a backup. RSYNC_JOB_SEED and RSYNC_JOB_STEPS choose another run.
+removes a path or restores a backup. Without marks, the first run after an interruption may instead name what it leaves
+out, and the operator then runs the full publish that it advises. RSYNC_JOB_SEED and RSYNC_JOB_STEPS choose another run.
 """
 
 import collections
@@ -48,6 +49,7 @@ class Scenario:
         self.proxy = TruncatingProxy(start_rsync_daemon(cluster, self.upstream, cluster.directory / "rsyncd.conf"))
         self.job = RsyncJob(cluster, f"rsync://127.0.0.1:{self.proxy.port}/debian/", "--unmarked" not in ARGUMENTS)
         self.change_count, self.generations, self.counts, self.duration = 0, [], collections.Counter(), 0.0
+        self.was_interrupted = False
         self.publish_options = ["--max-delete=10000", "--delete-after=1s"]
 
     def change_upstream(self):
@@ -74,6 +76,7 @@ class Scenario:
         process.communicate(timeout=280)
         self.proxy.cut_count = 0
         self.counts["interrupted"] += process.returncode != 0
+        self.was_interrupted = True
         if fault == "power loss":
             synced_list = previous_list + b"# begin\n"
             if "--unmarked" in ARGUMENTS:
@@ -110,6 +113,10 @@ class Scenario:
         self.duration = time.monotonic() - start_time
         assert process.returncode == 0, output
         self.counts["full" if FULL_COMPARISON_MESSAGE in output else "listed"] += 1
+        if self.was_interrupted and "--unmarked" in ARGUMENTS and "run a full publish" in output:
+            self.counts["advised"] += 1
+            run_checked(self.cluster, "publish", self.job.source, "--prefix=/debian", *self.publish_options)
+        self.was_interrupted = False
         self.generations.append(get_generation(self.cluster))
         return output
 

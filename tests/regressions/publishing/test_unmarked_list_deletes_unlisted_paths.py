@@ -127,7 +127,8 @@ def test_unmarked_list_repeats_only_its_own_writes(deployed_cluster, tmp_path):
 
 
 @pytest.mark.bug("W905", "--interrupted")
-def test_unmarked_list_writes_what_rsync_has_not_printed(deployed_cluster, tmp_path):
+def test_unmarked_list_names_what_rsync_has_not_printed(deployed_cluster, tmp_path):
+    """Such changes cannot be told from local files. Every run names them, until the full publish that it advises."""
     cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
     write_files(tmp_path, dict.fromkeys(["index", "embargoed/package"], b"1"))
     (tmp_path / "embargoed").chmod(0o750)
@@ -136,14 +137,18 @@ def test_unmarked_list_writes_what_rsync_has_not_printed(deployed_cluster, tmp_p
     write_files(tmp_path, {"index": b"22", "pool/new": b"new"})
     job.list_path.touch()
     subprocess.run(["rsync", "-a", f"{tmp_path}/", job.source], check=True)
-    run_job(job)
+    for _ in range(2):
+        warnings = [line for line in run_job(job).splitlines() if "run a full publish" in line]
+        assert sorted(line.split()[1] for line in warnings) == ["/debian/embargoed", "/debian/index", "/debian/pool"]
+    run_checked(cluster, "publish", job.source, "--prefix=/debian")
+    assert "warning" not in run_job(job)
     bodies = [
         fetch_when_available(cluster, f"/debian/{path}")[2] for path in ("index", "pool/new", "embargoed/package")
     ]
     assert bodies == [b"22", b"new", b"1"]
 
 
-@pytest.mark.bug("W1070", xfail=True)
+@pytest.mark.bug("W1070")
 def test_unmarked_list_writes_local_file_after_interruption(deployed_cluster, tmp_path):
     """A local file appears while the list of a failed run exists. --control has no such list."""
     cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
@@ -167,5 +172,6 @@ def test_unmarked_list_loses_deletion_in_power_loss(deployed_cluster, tmp_path):
     for directory in (tmp_path, job.source):
         (directory / "old").unlink()
     job.list_path.write_text("# begin\n" * IS_CONTROL)
-    run_job(job)
+    output = run_job(job)
+    require_condition(IS_CONTROL or "lacks /debian/old" in output, "the run has not named the path")
     assert get_response_status(cluster, "/debian/old") == 404

@@ -52,9 +52,9 @@ def test_directory_replaced_by_symlink_publishes_no_local_file(job, tmp_path):
     assert get_statuses(job, "stable/Release", "notes", "removed") == [200, 404, 404]
 
 
-@pytest.mark.bug("W1161", xfail=True)
+@pytest.mark.bug("W1161")
 def test_new_hard_link_keeps_removal(job, tmp_path):
-    """rsync adds a hard link to a file that `remove` has withdrawn. That changes its time, so the job publishes it."""
+    """rsync adds a hard link to a file that `remove` has withdrawn. That changed its time, so the job published it."""
     write_files(tmp_path, dict.fromkeys(["index", "removed"], b"1"))
     run_job(job)
     run_checked(job.cluster, "remove", "/debian/removed")
@@ -63,10 +63,10 @@ def test_new_hard_link_keeps_removal(job, tmp_path):
     assert get_statuses(job, "second", "removed") == [200, 404]
 
 
-@pytest.mark.bug("W1162", xfail=True)
+@pytest.mark.bug("W1162")
 def test_abandoned_update_publishes_no_local_file(job, tmp_path):
-    """rsync is interrupted in the update of a large file, which its next run skips. The job takes that file's age for
-    a list that was saved after rsync, and publishes a file that rsync excludes.
+    """rsync is interrupted in the update of a large file, which its next run skips. The job took that file's age for
+    a list that was saved after rsync, and published a file that rsync excludes.
     """
     write_files(tmp_path, dict.fromkeys(["image", "index"], b"1"))
     run_job(job)

@@ -2,9 +2,9 @@
 
 use std::{
     collections::HashMap,
-    fs::{File, Metadata},
+    fs::File,
     io::{self, Read},
-    os::{fd::AsFd, unix::ffi::OsStrExt},
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -106,13 +106,11 @@ impl ListOptions {
             paths.iter().filter(|path| is_standard_input(path)).count() <= 1,
             "only one list can be standard input"
         );
-        let itemized = read_list(&self.itemized_from, |text, metadata| {
-            let mut itemized = ItemizedList::parse(list.clone(), text)?;
-            itemized.record_creation(metadata);
-            Ok(itemized)
+        let itemized = read_list(&self.itemized_from, |text| {
+            ItemizedList::parse(list.clone(), text)
         })?;
-        read_list(&self.files_from, |text, _| list.add_written_paths(text))?;
-        read_list(&self.remove_from, |text, _| list.add_removed_paths(text))?;
+        read_list(&self.files_from, |text| list.add_written_paths(text))?;
+        read_list(&self.remove_from, |text| list.add_removed_paths(text))?;
         Ok((!paths.is_empty()).then_some((list, itemized)))
     }
 }
@@ -123,20 +121,18 @@ fn is_standard_input(path: &Path) -> bool {
 
 fn read_list<T>(
     path: &Option<PathBuf>,
-    parse: impl FnOnce(&[u8], &Metadata) -> Result<T>,
+    parse: impl FnOnce(&[u8]) -> Result<T>,
 ) -> Result<Option<T>> {
     let Some(path) = path else {
         return Ok(None);
     };
     let mut content = Vec::new();
-    let file = match is_standard_input(path) {
-        true => io::stdin().as_fd().try_clone_to_owned().map(File::from),
-        false => File::open(path),
-    };
-    let metadata = file
-        .and_then(|mut file| file.read_to_end(&mut content).and_then(|_| file.metadata()))
-        .with_context(|| format!("cannot read {path:?}"))?;
-    (parse(&content, &metadata).map(Some)).with_context(|| format!("invalid list {path:?}"))
+    match is_standard_input(path) {
+        true => io::stdin().read_to_end(&mut content),
+        false => File::open(path).and_then(|mut file| file.read_to_end(&mut content)),
+    }
+    .with_context(|| format!("cannot read {path:?}"))?;
+    (parse(&content).map(Some)).with_context(|| format!("invalid list {path:?}"))
 }
 
 /// Runs `splitkey publish --config ADMIN_CONFIG DIRECTORY`.
@@ -292,7 +288,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         if let Some(lists) = &mut lists {
             lists.record_deletions(&plan, is_partial);
             if !is_partial {
-                lists.record_unlisted_writes(planner, &plan, directories, &root);
+                lists.record_unlisted_writes(planner, &plan);
             }
         }
         // --max-delete confirms that a mount is gone.
