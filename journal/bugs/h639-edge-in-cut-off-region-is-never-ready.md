@@ -1,7 +1,8 @@
-# H639: an edge that starts in a cut-off region is never ready (open)
+# H639: an edge that started in a cut-off region was never ready
 
 - **Found by:** an independent test (a model).
-- **Symptom:** it serves clients, but `/ready` stays 503, `restart` fails, and its peers wait 3 s for fills that it does not accept.
-- **Cause:** its first membership snapshot needs a majority barrier, while its heartbeats already make it a member.
-- **Untried remedy:** use the read group's barrier, which covers every confirmed revocation.
-- **Test:** `scripts/test-regressions H639`, an expected failure.
+- **Symptom:** it served clients, but `/ready` stayed 503, `restart` failed, and its peers waited 3 s for fills that it did not accept.
+- **Cause:** its first membership snapshot needed a majority barrier, while its heartbeats already made it a member.
+- **Fix:** the snapshot takes the barrier of a client's request. A revocation is confirmed only after every read group has acknowledged it, so the snapshot still has each confirmed one.
+- **Cost:** none.
+- **Test:** `scripts/test-regressions H639`.

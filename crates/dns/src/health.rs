@@ -10,6 +10,8 @@ const PROBES_AFTER_FAILURE: u32 = 2;
 const PROBES_AFTER_CORRUPTION: u32 = 60;
 /// A single 503 can come from a brief overload or an election.
 const ORIGIN_FAILURE_LIMIT: u32 = 2;
+/// An outcome is stable after this many consecutive probes.
+const STABLE_PROBE_COUNT: u32 = 3;
 
 pub(crate) enum ProbeError {
     /// The TLS library rejected what the edge sent.
@@ -21,6 +23,8 @@ pub(crate) enum ProbeError {
     Unreachable(anyhow::Error, Instant),
     /// The edge works, but the origin that it chose answered 503.
     OriginUnavailable,
+    /// The same, for a reason other than load: that origin lacks a quorum or a valid certificate.
+    OriginUnusable,
 }
 
 #[derive(Clone, Default)]
@@ -35,6 +39,10 @@ pub(crate) struct Health {
     pub unreachable_time: Option<Instant>,
     /// Consecutive probes, up to the latest, that got an authentic 503.
     origin_failure_count: u32,
+    /// The same for [`ProbeError::OriginUnusable`] alone.
+    unusable_origin_count: u32,
+    /// Consecutive probes, up to the latest, that got another response than a 503.
+    success_count: u32,
     required_success_count: u32,
     /// Good probes that are still missing since the last corrupt one.
     quarantine_probe_count: u32,
@@ -55,15 +63,28 @@ impl Health {
         self.origin_failure_count < ORIGIN_FAILURE_LIMIT
     }
 
+    /// Whether the latest probes all got a 503 that load does not explain.
+    pub fn is_cut_off(&self) -> bool {
+        self.unusable_origin_count >= STABLE_PROBE_COUNT
+    }
+
+    /// Whether the latest probes were all served.
+    pub fn is_stable(&self) -> bool {
+        self.success_count >= STABLE_PROBE_COUNT
+    }
+
     pub fn record_probe(&mut self, result: Result<(), ProbeError>, now: Instant) {
-        let is_origin_failure = matches!(result, Err(ProbeError::OriginUnavailable));
+        let is_unusable = matches!(result, Err(ProbeError::OriginUnusable));
+        let is_origin_failure = is_unusable || matches!(result, Err(ProbeError::OriginUnavailable));
+        self.unusable_origin_count = (self.unusable_origin_count + 1) * u32::from(is_unusable);
+        self.success_count = (self.success_count + 1) * u32::from(result.is_ok());
         self.origin_failure_count = (self.origin_failure_count + 1) * u32::from(is_origin_failure);
         if !is_origin_failure && let Err(error) = &result {
             self.is_refusing = matches!(error, ProbeError::Refused(_)) && !self.is_quarantined();
         }
         self.unreachable_time = None;
         let (penalty, error) = match result {
-            Ok(()) | Err(ProbeError::OriginUnavailable) => {
+            Ok(()) | Err(ProbeError::OriginUnavailable | ProbeError::OriginUnusable) => {
                 self.last_success_time = Some(now);
                 self.required_success_count = self.required_success_count.saturating_sub(1);
                 self.quarantine_probe_count = self.quarantine_probe_count.saturating_sub(1);

@@ -37,6 +37,8 @@ use crate::{
 /// Allows for three round trips between the edge and a distant origin.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const X509_V_ERR_CERT_HAS_EXPIRED: i32 = 10;
+/// Part of the body of a 503 from an origin without a quorum.
+const NO_QUORUM_REASON: &[u8] = b"(no_quorum)";
 const MAX_BODY_LENGTH: u64 = 256 << 10;
 /// A test download that takes longer is inconclusive, unless it has stalled.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -68,6 +70,8 @@ struct Download<'a> {
     status: Option<StatusCode>,
     body_duration: Duration,
     received_length: u64,
+    /// See [`ProbeError::OriginUnusable`].
+    is_origin_unusable: bool,
 }
 
 impl<'a> Download<'a> {
@@ -80,6 +84,7 @@ impl<'a> Download<'a> {
             status: None,
             body_duration: Duration::ZERO,
             received_length: 0,
+            is_origin_unusable: false,
         }
     }
 
@@ -144,7 +149,10 @@ impl Prober {
                 error => error,
             })?;
         if status == StatusCode::SERVICE_UNAVAILABLE {
-            return Err(ProbeError::OriginUnavailable);
+            return Err(match download.is_origin_unusable {
+                true => ProbeError::OriginUnusable,
+                false => ProbeError::OriginUnavailable,
+            });
         }
         let is_missing = status == StatusCode::NOT_FOUND;
         if !self.is_path_missing.swap(is_missing, Ordering::Relaxed) && is_missing {
@@ -194,6 +202,7 @@ impl Prober {
         // The library checks the dates last, so this is the site's certificate and no fault of the edge.
         if stream.ssl().verify_result().as_raw() == X509_V_ERR_CERT_HAS_EXPIRED {
             tracing::warn!(%address, "a probe got an expired certificate of the site");
+            download.is_origin_unusable = true;
             return Ok(StatusCode::SERVICE_UNAVAILABLE);
         }
         handshake_result?;
@@ -211,7 +220,11 @@ impl Prober {
                 && let Some(frame) = (timeout(STALL_TIMEOUT, response.frame()).await)
                     .with_context(|| format!("no data for {STALL_TIMEOUT:?}"))?
             {
-                download.received_length += frame?.data_ref().map_or(0, |data| data.len() as u64);
+                let data = frame?.into_data().unwrap_or_default();
+                download.received_length += data.len() as u64;
+                // The body of a refusal is one record.
+                download.is_origin_unusable |= response.status() == StatusCode::SERVICE_UNAVAILABLE
+                    && (data.windows(NO_QUORUM_REASON.len())).any(|text| text == NO_QUORUM_REASON);
             }
             download.body_duration = head_time.elapsed();
             Ok(response.status())

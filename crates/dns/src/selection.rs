@@ -19,6 +19,8 @@ const MAX_ANSWER_SIZE: usize = 4;
 const SATURATION_THRESHOLD: f64 = 0.9;
 /// With no healthy edge, those that passed a probe within this time of the last one are used.
 const FALLBACK_PERIOD: Duration = Duration::from_secs(10);
+/// An edge is unheard once no origin has had its heartbeat for this long.
+const MAX_HEARTBEAT_AGE_SECONDS: f64 = 10.0;
 
 /// One address of an edge, as `/edges.json` lists it.
 #[derive(Clone, Debug, Serialize)]
@@ -31,7 +33,7 @@ pub(crate) struct Candidate {
     /// Whether answers can hold this address.
     in_dns: bool,
     healthy: bool,
-    /// False while probes get 503.
+    /// False while probes get 503, or no origin receives its heartbeats.
     has_usable_origin: bool,
     saturated: bool,
     /// An origin has excluded the edge as slow.
@@ -43,6 +45,12 @@ pub(crate) struct Candidate {
     is_unverified: bool,
     #[serde(skip)]
     is_refusing: bool,
+    #[serde(skip)]
+    is_cut_off: bool,
+    #[serde(skip)]
+    is_stable: bool,
+    #[serde(skip)]
+    is_unheard: bool,
     #[serde(skip)]
     is_quarantined: bool,
     #[serde(skip)]
@@ -90,6 +98,9 @@ impl Candidate {
             is_refusing: (health.is_refusing && (is_refused_by_origins || saturated)
                 || health.is_healthy() && !health.has_usable_origin())
                 && edge.is_live,
+            is_cut_off: health.is_cut_off(),
+            is_stable: health.is_stable(),
+            is_unheard: edge.heartbeat_age_seconds > MAX_HEARTBEAT_AGE_SECONDS,
             is_quarantined: health.is_quarantined(),
             last_success_time: health.last_success_time,
         }
@@ -147,6 +158,7 @@ impl EdgeTable {
                 }
             }
         }
+        Self::exclude_isolated_edges(&mut candidates);
         let latest_success_time = (candidates.iter())
             .filter_map(|edge| edge.last_success_time)
             .max();
@@ -202,6 +214,23 @@ impl EdgeTable {
         Self {
             candidates,
             families,
+        }
+    }
+
+    /// Leaves out the edges that have lost the origins while others have not. An outage of the whole site
+    /// begins and ends at one edge after another, and must not leave the clients to the first few.
+    fn exclude_isolated_edges(candidates: &mut [Candidate]) {
+        // Origins that refuse an edge's heartbeats refuse its fills too, which a probe does not need.
+        let serving = candidates.iter().filter(|edge| edge.is_serving());
+        let unheard_count = serving.clone().filter(|edge| edge.is_unheard).count();
+        let are_most_heard = 2 * unheard_count <= serving.clone().count();
+        let has_stable_edge = serving.clone().any(|edge| edge.is_stable);
+        for edge in candidates {
+            edge.is_refusing &= !(edge.is_cut_off && has_stable_edge);
+            if edge.is_unheard && are_most_heard && edge.is_serving() {
+                edge.has_usable_origin = false;
+                edge.error = Some("no origin receives its heartbeats".into());
+            }
         }
     }
 
@@ -327,6 +356,9 @@ mod tests {
                 error: None,
                 is_unverified: false,
                 is_refusing: false,
+                is_cut_off: false,
+                is_stable: true,
+                is_unheard: false,
                 is_quarantined: false,
                 last_success_time: Some(now),
             };
@@ -416,6 +448,25 @@ mod tests {
                 edge.is_refusing = index < refusing_count;
                 edge.healthy = !edge.is_refusing;
             });
+            assert_eq!(answer, expected_edges);
+        }
+    }
+
+    #[test]
+    fn cut_off_majority_is_left_out_once_another_edge_is_stable() {
+        for (is_stable, expected_edges) in [(true, [4, 5]), (false, [0, 1])] {
+            let answer = select_edges(|index, edge| {
+                (edge.is_cut_off, edge.is_refusing) = (index < 4, index < 4);
+                (edge.has_usable_origin, edge.is_stable) = (index >= 4, index >= 4 && is_stable);
+            });
+            assert_eq!(answer, expected_edges);
+        }
+    }
+
+    #[test]
+    fn unheard_edges_are_left_out_only_while_they_are_no_majority() {
+        for (unheard_count, expected_edges) in [(2, [2, 3]), (4, [0, 1])] {
+            let answer = select_edges(|index, edge| edge.is_unheard = index < unheard_count);
             assert_eq!(answer, expected_edges);
         }
     }

@@ -31,7 +31,7 @@ def measure_downloads(cluster, prefix):
     return durations
 
 
-@pytest.mark.bug("H639", xfail=True)
+@pytest.mark.bug("H639")
 def test_edge_started_in_cut_off_region_stalls_peers():
     with FleetCluster(6, 3, 3) as cluster:
         cluster.wait_for_read_groups()

@@ -65,8 +65,8 @@ def stop_near_region(cluster):
         yield failure_time
 
 
-@pytest.mark.bug("H635", xfail=True)
-@pytest.mark.bug("H635", "--three", xfail=True)
+@pytest.mark.bug("H635")
+@pytest.mark.bug("H635", "--three")
 def test_silent_region_stalls_every_fill():
     with start_cluster() as cluster:
         cluster.publish_files({f"package-{index}": create_content(index, 2 * MIB) for index in range(FILE_COUNT)})
@@ -87,7 +87,7 @@ def test_silent_region_stalls_every_fill():
         )
 
 
-@pytest.mark.bug("H635", "--three", xfail=True)
+@pytest.mark.bug("H635", "--three")
 def test_silent_region_fails_pacman():
     with start_cluster() as cluster:
         publish_repositories(cluster, [create_content(index, 2 * MIB) for index in range(PACKAGE_COUNT)])

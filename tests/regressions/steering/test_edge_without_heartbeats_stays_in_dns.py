@@ -6,7 +6,7 @@ keep downloading one large file that it has cached, so the test downloads use th
 Expected: DNS leaves the edge out, at the latest about 3 s after `splitkey edges drain`.
 Got: probes and test downloads pass, `/ready` is 200, and DNS keeps naming the edge, which `status` calls down. Each file
 that it has not cached gets status 200 and no body. The drain has no effect, because origins apply it only to heartbeats.
---control gives the edge its new credential in time.
+--control gives the edge its new credential in time. --no-drain leaves out the drain.
 """
 
 import http.client
@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, log_line, require_condition
+from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content
 from regressions.support.commands import run_checked
 from regressions.support.http_client import fetch_path
@@ -56,7 +56,8 @@ def fetch_outcome(cluster, edge, path):
         return type(error).__name__
 
 
-@pytest.mark.bug("H642", xfail=True)
+@pytest.mark.bug("H642")
+@pytest.mark.bug("H642", "--no-drain")
 def test_edge_without_heartbeats_stays_in_dns():
     with Cluster(origin_count=3, edge_count=3) as cluster:
         edge, server, stop_event = cluster.edges[0], start_steering(cluster), threading.Event()
@@ -74,7 +75,8 @@ def test_edge_without_heartbeats_stays_in_dns():
         log_line(
             f"new files got {outcomes}; /ready is {get_readiness(cluster, edge)}; DNS has {server.list_addresses()}"
         )
-        run_checked(cluster, "edges drain", edge["name"])
+        if IS_CONTROL or "--no-drain" not in ARGUMENTS:
+            run_checked(cluster, "edges drain", edge["name"])
         has_left = wait_until(lambda: edge["ip"] not in server.list_addresses(), 15)
         stop_event.set()
         log_line(cluster.run_command("edges list").output)

@@ -208,6 +208,14 @@ impl Catalog {
         )
     }
 
+    /// Starts a barrier that this origin's read group can pass without a majority. Its state has every
+    /// confirmed change of responses and every confirmed revocation.
+    pub fn start_group_barrier(
+        &self,
+    ) -> impl Future<Output = Result<FreshState, Unavailable>> + Send + Unpin + use<> {
+        self.convert_barrier(self.node.barrier.start_for_responses())
+    }
+
     /// Returns the version of [`Self::wait_for_cluster_report`] once it differs from `known_version`,
     /// without a read barrier.
     pub async fn wait_for_cluster_version(&self, known_version: Option<u64>) -> u64 {

@@ -8,6 +8,7 @@ use std::{
 use splitkey_link::Endpoint;
 
 use super::{round_trip::RoundTripEstimator, route::Distance};
+use crate::distance::OriginDistances;
 
 const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
@@ -37,12 +38,18 @@ pub(super) struct Health {
     /// By [`Distance`], for small and for bulk units. Nodes share them, so that a slow node cannot
     /// set its own deadline, and a node that is seldom asked has one.
     round_trips: [[RoundTripEstimator; 2]; 3],
-    /// When a timer was last so late that no peer could meet the longest timeout.
-    pub starved_at: Option<Instant>,
+    /// The moving average of how late the fills' timers are.
+    pub timer_lag: Duration,
+    pub origins: OriginDistances,
 }
 
 impl Health {
+    /// A silent origin stays avoided until it answers a probe or a ping, so no fill has to test it.
     pub fn is_avoided(&self, endpoint: &Endpoint, now: Instant) -> bool {
+        self.has_recent_fault(endpoint, now) || self.origins.is_silent(endpoint, now)
+    }
+
+    fn has_recent_fault(&self, endpoint: &Endpoint, now: Instant) -> bool {
         self.avoided
             .get(endpoint)
             .is_some_and(|avoidance| now < avoidance.until)
@@ -51,8 +58,12 @@ impl Health {
     /// Avoids `endpoint`, for twice as long as last time if that was recent. Returns false if it is
     /// avoided already, because one fault fails many concurrent requests.
     pub fn record_fault(&mut self, endpoint: &Endpoint, fault: Fault, now: Instant) -> bool {
-        let was_avoided = self.is_avoided(endpoint, now);
+        let was_avoided = self.has_recent_fault(endpoint, now);
         if was_avoided && fault != Fault::Corrupt {
+            return false;
+        }
+        // A longer avoidance would outlast the origin's silence.
+        if fault == Fault::Slow && self.origins.is_silent(endpoint, now) {
             return false;
         }
         let delivery_count = self.delivery_counts.remove(endpoint).unwrap_or(0);

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitkey_link::fill::Hedge;
+use splitkey_link::{Endpoint, fill::Hedge};
 
 use super::{
     health::{Fault, Health},
@@ -19,14 +19,23 @@ use super::{
     route::{Distance, Node, Step, Target, View},
 };
 
-/// Limit of one wait, unless `fill.hedge_delay` is longer. pacman gives up after 10 s.
+/// Limit of one wait, unless `fill.hedge_delay` is longer.
 const MAX_WAIT: Duration = MAX_TIMEOUT.saturating_mul(2);
 /// Limit of the sum of a reader's waits for peers. An origin is then asked, before any further peer.
-const MAX_PEER_WAIT: Duration = Duration::from_secs(7);
+/// It also limits a reader's wait for each origin.
+const MAX_PEER_WAIT: Duration = Duration::from_secs(4);
+/// Limit of a reader's wait for one peer.
+const MAX_OWNER_WAIT: Duration = Duration::from_secs(2);
+/// The same for a gateway that waits for another, which its requester has usually found slow already.
+/// The sum of the two is below [`MAX_PEER_WAIT`], so one gateway asks an origin before all its requesters do.
+const MAX_GATEWAY_WAIT: Duration = Duration::from_millis(1500);
+/// A peer of release 0.5.0 may wait this long for a faulty node before it asks an origin.
+const MAX_BYPASS_TIME: Duration = Duration::from_secs(8);
 /// The wait for a peer that is asked after that, such as the holder that the origin names.
 const OVERDUE_WAIT: Duration = Duration::from_secs(1);
-/// The wait of an edge that is itself the bottleneck, where a hedge would only add work.
-const STARVED_WAIT: Duration = Duration::from_secs(20);
+/// An edge that lacks CPU time is itself the bottleneck, and a hedge would only add work. It waits for
+/// [`WAKE_UPS_PER_ROUND_TRIP`] times the mean lag of its timers, up to this limit.
+const MAX_STARVED_WAIT: Duration = Duration::from_secs(20);
 /// A deadline depends on other fills and on waiters, so it is computed again at this interval.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
@@ -185,7 +194,7 @@ impl Hedging {
                 // A peer that waits for a faulty node has bypassed it by then.
                 let bypass_times = (self.list_open_attempts())
                     .filter(|attempt| matches!(attempt.step, Step::RegionalOwner | Step::Gateway))
-                    .map(|attempt| attempt.asked_at + MAX_PEER_WAIT + OVERDUE_WAIT);
+                    .map(|attempt| attempt.asked_at + MAX_BYPASS_TIME);
                 let until =
                     bypass_times.fold(now, Instant::max) + self.grace_period.min(MAX_GRACE_PERIOD);
                 self.phase = Phase::Grace { until };
@@ -282,6 +291,12 @@ impl Hedging {
         self.list_overtaken_nodes().next().is_some()
     }
 
+    pub fn list_awaited_origins(&self) -> impl Iterator<Item = &Endpoint> {
+        (self.list_open_attempts())
+            .filter(|attempt| attempt.step == Step::Origin)
+            .map(|attempt| &attempt.node.endpoint)
+    }
+
     /// Returns the node to ask next.
     fn choose_node(
         &self,
@@ -315,13 +330,15 @@ impl Hedging {
         }
         let next_node = self.choose_node(health, false, now);
         // Waiting is pointless for a peer that another fill has found to be at fault, or that may
-        // be waiting for this edge.
+        // be waiting for this edge. So it is for a silent origin, unless the next is no better.
+        let is_avoided = |node: &Node| health.is_avoided(&node.endpoint, now);
         let awaited = self.list_open_attempts().filter(|attempt| {
-            attempt.step == Step::Origin
-                || !health.is_avoided(&attempt.node.endpoint, now)
-                    && self
-                        .view
-                        .may_wait_for(self.target, &attempt.node, attempt.step)
+            if attempt.step == Step::Origin {
+                return !health.origins.is_silent(&attempt.node.endpoint, now)
+                    || next_node.as_ref().is_none_or(|(node, _)| is_avoided(node));
+            }
+            !is_avoided(&attempt.node)
+                && (self.view).may_wait_for(self.target, &attempt.node, attempt.step)
         });
         let awaited_distance = awaited.last().map(|attempt| attempt.node.distance);
         let Some((mut node, mut step)) = next_node else {
@@ -342,20 +359,17 @@ impl Hedging {
         };
         if let Some(distance) = awaited_distance {
             let timer_lag = timer_at.map_or(Duration::ZERO, |time| now - (time + TIMER_RESOLUTION));
-            if timer_lag * WAKE_UPS_PER_ROUND_TRIP > MAX_TIMEOUT {
-                health.starved_at = Some(now);
+            if timer_at.is_some_and(|time| time <= now) {
+                let sample = timer_lag.min(2 * MAX_STARVED_WAIT / WAKE_UPS_PER_ROUND_TRIP);
+                health.timer_lag = (health.timer_lag * 7 + sample) / 8;
             }
-            let is_starved = health
-                .starved_at
-                .is_some_and(|time| now < time + MAX_TIMEOUT);
+            let starved_wait = (health.timer_lag * WAKE_UPS_PER_ROUND_TRIP).min(MAX_STARVED_WAIT);
             let round_trip = health.get_round_trip(distance, self.is_bulk);
             round_trip.record_lower_bound(timer_lag * WAKE_UPS_PER_ROUND_TRIP);
             let mut deadline = self.compute_deadline(round_trip, &node, wait_start);
             let origin_deadline = self.compute_origin_deadline(wait_start);
             deadline = origin_deadline.map_or(deadline, |time| time.min(deadline));
-            if is_starved {
-                deadline = deadline.max(self.progress_at + STARVED_WAIT);
-            }
+            deadline = deadline.max(self.progress_at + starved_wait);
             if now < deadline {
                 return Action::Wait(*self.timer_at.insert(deadline.min(now + POLL_INTERVAL)));
             }
@@ -384,7 +398,13 @@ impl Hedging {
         let level = self.list_open_attempts().count().clamp(1, 3) as u32 - 1
             + u32::from(next_node.distance == Distance::Origin)
             + 2 * u32::from(has_begun && wait_start.is_none());
-        let wait = (round_trip.get_timeout() * (1 << level)).min(MAX_WAIT);
+        let max_wait = match wait_start.and(self.attempts.last()).map(|last| last.step) {
+            None => MAX_WAIT,
+            Some(Step::Origin) => MAX_PEER_WAIT,
+            Some(_) if self.target.is_for_gateway => MAX_GATEWAY_WAIT,
+            Some(_) => MAX_OWNER_WAIT,
+        };
+        let wait = (round_trip.get_timeout() * (1 << level)).min(max_wait);
         let wait = wait.max(self.min_timeout * (1 << level));
         let Some((last, wait_start)) =
             (self.attempts.last().zip(wait_start)).filter(|(last, _)| last.step != Step::Origin)

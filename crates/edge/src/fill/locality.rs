@@ -122,6 +122,7 @@ impl Prober {
                 },
                 () = self.round_trip.probe_request.notified() => {}
             }
+            self.round_trip.record_probe_start(Instant::now());
             let result = tokio::time::timeout(PROBE_TIMEOUT, self.send_probes()).await;
             interval = match result {
                 Ok(Ok(true)) => self.min_interval,

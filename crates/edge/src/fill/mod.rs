@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitkey_link::{
     Credentials, Endpoint,
-    fill::{HOLDER_STATUS, Purpose, SEGMENT_ROUTE, SegmentRequest},
+    fill::{HOLDER_STATUS, Hedge, Purpose, SEGMENT_ROUTE, SegmentRequest},
     fleet::Member,
     rpc, spawn_supervised,
 };
@@ -174,10 +174,10 @@ impl Upstream {
                 "key `fill.nearest_site_limit` has no effect and should be removed: files of any size are filled through the nearest origins"
             );
         }
-        let health = Arc::default();
+        let health = Arc::<Mutex<Health>>::default();
         let clients = Clients::new(credentials, &health);
         let (locality_sender, locality) = watch::channel(Locality::new());
-        let distances = OriginDistances::default();
+        let distances = health.lock().origins.clone();
         spawn_supervised(locality::measure_origins(
             rpc::Client::new(credentials.clone()),
             origins.clone(),
@@ -296,6 +296,9 @@ impl Fill {
                     METRICS
                         .hedged_requests
                         .inc_by(attempt.hedge.is_some().into());
+                    if attempt.hedge == Some(Hedge::Origin) {
+                        self.check_awaited_origins();
+                    }
                     self.requests.push(self.request_unit(attempt).boxed());
                 }
                 Action::ReportAvoided(node, fault) => {
@@ -310,6 +313,13 @@ impl Fill {
                 },
                 Action::Deliver | Action::Fail { .. } | Action::Finish => return action,
             }
+        }
+    }
+
+    /// Origins of one region fail together, so this includes the one that has just been asked.
+    fn check_awaited_origins(&self) {
+        for origin in self.hedging.lock().list_awaited_origins() {
+            (self.upstream.0.distances).check_liveness(origin, Instant::now());
         }
     }
 

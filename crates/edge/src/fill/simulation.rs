@@ -297,7 +297,7 @@ fn edges_that_lack_cpu_take_one_copy_and_avoid_nobody() {
 #[test]
 fn faulty_peer_is_bypassed_in_time_and_costs_no_extra_copy() {
     for (behavior, max_wait) in [
-        (Behavior::Unresponsive, Duration::from_secs(8)),
+        (Behavior::Unresponsive, Duration::from_secs(5)),
         (Behavior::Failing(Failure::Corrupt), Duration::from_secs(1)),
         (
             Behavior::Failing(Failure::Unreachable),
@@ -395,7 +395,14 @@ fn silent_holder_is_bypassed_as_soon_as_a_silent_owner() {
 }
 
 #[test]
-fn silent_peers_delay_a_reader_for_8_seconds_in_all() {
+fn silent_peers_delay_a_reader_for_under_5_seconds_in_all() {
+    // One timer in ten is late by this much, as on a machine whose cores other guests share.
+    for milliseconds in [0, 100, 200] {
+        assert_peers_are_bypassed(Duration::from_millis(milliseconds));
+    }
+}
+
+fn assert_peers_are_bypassed(timer_lag: Duration) {
     let view = create_views().swap_remove(0);
     for segment_id in StdRng::seed_from_u64(1).random_iter().take(50) {
         let target = Target {
@@ -407,13 +414,13 @@ fn silent_peers_delay_a_reader_for_8_seconds_in_all() {
         let min_timeout = FillConfig::default().hedge_delay;
         let mut hedging = Hedging::new(view.clone(), target, true, min_timeout, start);
         let mut now = start;
-        loop {
+        for poll_index in 0.. {
             match hedging.poll_action(&mut health, Some(start), now) {
                 Action::Request(attempt) if attempt.step == Step::Origin => break,
-                Action::Wait(time) => now = time,
+                Action::Wait(time) => now = time + timer_lag * u32::from(poll_index % 10 == 1),
                 _ => {}
             }
         }
-        assert!(now - start <= Duration::from_secs(8), "{:?}", now - start);
+        assert!(now - start < Duration::from_secs(5), "{:?}", now - start);
     }
 }

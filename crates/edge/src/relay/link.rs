@@ -410,7 +410,10 @@ impl Link {
         }
         self.probe = Probe::PendingSince(now);
         // The probe's answer is the evidence for `awaits_retransmission` if no other link to the origin is busy.
-        if self.liveness == Liveness::Responsive && self.has_connections {
+        // Without an answer, fills avoid the origin.
+        if self.liveness == Liveness::Responsive && self.has_connections
+            || self.liveness == Liveness::Silent
+        {
             (self.candidate.origin.round_trip.probe_request).notify_waiters();
         }
         self.liveness = match self.liveness {

@@ -183,10 +183,16 @@ impl Fleet {
         registry.expire_edges(now);
         let members = self.catalog.subscribe_cluster().borrow().members.clone();
         let origins = Vec::from_iter(members.into_iter().map(|member| member.endpoint));
-        FleetStatus {
-            origins,
-            edges: registry.list_edges(now),
+        let mut edges = registry.list_edges(now);
+        // An edge must not evade a drain by ending its heartbeats.
+        for edge in edges.iter_mut().filter(|edge| !edge.is_live) {
+            edge.load.is_draining |= self.is_drained(&edge.name);
         }
+        FleetStatus { origins, edges }
+    }
+
+    fn is_drained(&self, edge_name: &str) -> bool {
+        (self.state.borrow().find_edge_record(edge_name)).is_some_and(|edge| edge.is_drained)
     }
 
     /// Removes the revoked edges first.
@@ -204,8 +210,7 @@ impl Fleet {
     ) -> Result<Heartbeat, Rejection> {
         heartbeat.placement = self.bind_placement(edge, heartbeat.placement).await?;
         // The site's drain counts like the edge's own, so DNS servers and peers avoid the edge, whatever it says.
-        heartbeat.load.is_draining |=
-            (self.state.borrow().find_edge_record(&edge.name)).is_some_and(|edge| edge.is_drained);
+        heartbeat.load.is_draining |= self.is_drained(&edge.name);
         Ok(heartbeat)
     }
 
@@ -217,7 +222,7 @@ impl Fleet {
     ) -> Result<HeartbeatReply, Rejection> {
         // An edge serves its peers after its first snapshot, which must have every revocation.
         if heartbeat.cursor == Some(Cursor::default()) {
-            (self.catalog.read_barrier().await).map_err(reject_as_unavailable)?;
+            (self.catalog.start_group_barrier().await).map_err(reject_as_unavailable)?;
         }
         let mut registry = self.lock_registry();
         let result = registry.handle_heartbeat(&edge.name, heartbeat, arrival_time, Instant::now());

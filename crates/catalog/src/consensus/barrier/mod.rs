@@ -122,6 +122,13 @@ impl Barrier {
         self.add_waiter(Scope::Log, None, 1)
     }
 
+    /// Like [`Self::start_for_handle`], for a single call from any thread.
+    pub fn start_for_responses(
+        &self,
+    ) -> impl Future<Output = BarrierResult> + Send + Unpin + use<> {
+        self.add_waiter(Scope::Responses, None, 1)
+    }
+
     /// Returns a state with every change of responses that any origin had applied before this call.
     pub fn start_for_handle(
         &self,
