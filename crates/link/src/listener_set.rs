@@ -21,6 +21,7 @@ use tokio::{
 
 /// Pause after a failed `accept`, which usually means that no descriptor is free.
 pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -129,6 +130,18 @@ impl Listeners {
     /// Stops accepting for good.
     pub fn release(&self) {
         self.phase.send_replace(Phase::Released);
+    }
+
+    /// Releases the listeners, and waits for at most [`CLOSE_TIMEOUT`] until their owners have dropped them.
+    /// A thread that hangs on a disk would keep them open after the process's exit.
+    pub async fn close_sockets(&self) {
+        self.release();
+        let wait_for_owners = async {
+            while !self.list_addresses().is_empty() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, wait_for_owners).await;
     }
 }
 

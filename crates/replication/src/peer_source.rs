@@ -60,7 +60,9 @@ impl PeerSource {
             blob: segment.blob,
             range,
             may_fetch: false,
-            is_diverted: self.replicator.0.store.is_disk_stalled(),
+            // A stalled peer refuses a diverted read, which then needs a local copy to return to.
+            is_diverted: self.replicator.0.store.is_disk_stalled()
+                && !self.replicator.0.inventory.is_known_missing(segment.blob),
         };
         let (peers, exchange) = (self.list_peers_for(segment), &self.replicator.0.exchange);
         let (mut unasked_peers, mut pending_peers) = (peers.iter(), Vec::<&Endpoint>::new());

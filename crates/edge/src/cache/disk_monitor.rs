@@ -21,6 +21,7 @@ use rustix::{
     fs::{OFlags, fcntl_setfl},
     io::Errno,
 };
+use splitkey_link::disk_space::DiskSpace;
 
 use super::{
     disk::{DiskSettings, DiskTier},
@@ -32,7 +33,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const REOPEN_DELAY: Duration = Duration::from_secs(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk is suspended once no probe, read or write has ended for this many watch intervals. So a
-/// disk that is merely busy stays in use, and so do the disks of a process that was paused.
+/// disk that is merely busy stays in use, and so do the disks of a process that was paused. One that
+/// ends only reads for as long gets no new content.
 const MAX_IDLE_INTERVAL_COUNT: u32 = 16;
 
 /// Changes when a file system is mounted or unmounted, or the directory is replaced.
@@ -108,7 +110,12 @@ impl Monitor {
                     return Err(io::Error::other("the directory was unmounted or replaced"));
                 }
                 write_probe(directory)?;
-                tier.operation_count.fetch_add(1, Relaxed);
+                tier.write_count.fetch_add(1, Relaxed);
+                let available_bytes =
+                    DiskSpace::measure(directory).map(|space| space.available_bytes);
+                let capacity =
+                    (available_bytes.unwrap_or(u64::MAX)).saturating_add(tier.get_used_bytes());
+                self.slot.capacity.store(capacity.min(size.0), Relaxed);
                 sleep(PROBE_INTERVAL);
             }
             // The release may have preceded the opening.
@@ -156,27 +163,53 @@ fn write_probe(directory: &Path) -> io::Result<()> {
     })
 }
 
+/// Counts the watch intervals in which a counter has not changed.
+#[derive(Default)]
+struct IdleTimer {
+    last_count: Option<u64>,
+    interval_count: u32,
+}
+
+impl IdleTimer {
+    /// Returns whether `count` has been the same for [`MAX_IDLE_INTERVAL_COUNT`] intervals.
+    fn record_count(&mut self, count: Option<u64>) -> bool {
+        self.interval_count = match std::mem::replace(&mut self.last_count, count) == count {
+            true => self.interval_count.saturating_add(1),
+            false => 0,
+        };
+        self.interval_count >= MAX_IDLE_INTERVAL_COUNT
+    }
+}
+
 async fn watch_progress(slot: Arc<DiskSlot>) {
     let directory = slot.config.directory.to_string_lossy();
     let gauge = slot.get_up_gauge();
-    let (mut last_count, mut idle_interval_count) = (None, 0u32);
+    let (mut read_timer, mut write_timer) = (IdleTimer::default(), IdleTimer::default());
+    let mut last_state = (false, false);
     while !slot.is_released.load(SeqCst) {
         tokio::time::sleep(WATCH_INTERVAL).await;
         let tier = slot.tier.load_full();
-        let count = (tier.as_ref()).map(|tier| tier.operation_count.load(Relaxed));
-        idle_interval_count = match std::mem::replace(&mut last_count, count) == count {
-            true => idle_interval_count.saturating_add(1),
-            false => 0,
-        };
-        let is_suspended = idle_interval_count >= MAX_IDLE_INTERVAL_COUNT && tier.is_some();
-        if idle_interval_count == MAX_IDLE_INTERVAL_COUNT {
-            tracing::warn!(%directory, "a cache disk is out of use until it answers");
+        let lacks_reads =
+            read_timer.record_count(tier.as_ref().map(|tier| tier.read_count.load(Relaxed)));
+        let lacks_writes =
+            write_timer.record_count(tier.as_ref().map(|tier| tier.write_count.load(Relaxed)));
+        let state = (lacks_writes, lacks_writes && lacks_reads);
+        if std::mem::replace(&mut last_state, state) != state {
+            match state {
+                (_, true) => {
+                    tracing::warn!(%directory, "a cache disk is out of use until it answers")
+                }
+                (true, _) => {
+                    tracing::warn!(%directory, "a cache disk completes no write, and gets no new content")
+                }
+                _ if tier.is_some() => tracing::info!(%directory, "a cache disk answers again"),
+                _ => {}
+            }
         }
-        if slot.is_suspended.swap(is_suspended, SeqCst) && !is_suspended && tier.is_some() {
-            tracing::info!(%directory, "a cache disk answers again");
-        }
-        gauge.set((tier.is_some() && !is_suspended).into());
-        if let Some(tier) = tier.filter(|_| is_suspended) {
+        (slot.is_suspended).store(lacks_writes && lacks_reads && tier.is_some(), SeqCst);
+        slot.is_unwritable.store(lacks_writes, SeqCst);
+        gauge.set((tier.is_some() && !lacks_writes).into());
+        if let Some(tier) = tier.filter(|_| lacks_writes) {
             tier.abandon_writes();
         }
     }

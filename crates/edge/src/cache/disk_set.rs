@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -34,6 +34,10 @@ pub(super) struct DiskSlot {
     pub tier: ArcSwapOption<DiskTier>,
     /// The disk does not answer. It gets no reads or writes, but keeps its index and its takedowns.
     pub is_suspended: AtomicBool,
+    /// The disk completes no write, and gets none. It may still complete reads.
+    pub is_unwritable: AtomicBool,
+    /// The configured size, or less if other data has filled the file system.
+    pub capacity: AtomicU64,
     /// The directory belongs to another process, or the cache has been dropped.
     pub is_released: AtomicBool,
 }
@@ -42,7 +46,9 @@ impl DiskSlot {
     fn new(config: DiskConfig) -> Arc<Self> {
         Arc::new(Self {
             seed: RendezvousSeed::from_name(&config.directory.to_string_lossy()),
+            capacity: config.size.0.into(),
             config,
+            is_unwritable: false.into(),
             tier: ArcSwapOption::empty(),
             is_suspended: false.into(),
             is_released: false.into(),
@@ -59,11 +65,11 @@ impl DiskSlot {
         function(tier.as_ref().filter(|_| !self.is_suspended.load(SeqCst))?)
     }
 
-    /// Weighted rendezvous hashing: the highest score wins, in proportion to the disk's size. A segment
+    /// Weighted rendezvous hashing: the highest score wins, in proportion to the disk's capacity. A segment
     /// returns to the disk that remembers its eviction.
     fn compute_score(&self, segment_id: u64) -> f64 {
         let fraction = ((self.seed.compute_score(segment_id) >> 12) as f64 + 0.5) / 2f64.powi(52);
-        self.config.size.0 as f64 / -fraction.ln()
+        self.capacity.load(SeqCst) as f64 / -fraction.ln()
     }
 }
 
@@ -141,7 +147,8 @@ impl DiskSet {
                 false => Some((score, disk.clone())),
             })
         };
-        let ranked_disks = self.0.iter().filter_map(rank_disk);
+        let writable_disks = (self.0.iter()).filter(|slot| !slot.is_unwritable.load(SeqCst));
+        let ranked_disks = writable_disks.filter_map(rank_disk);
         match ranked_disks.max_by(|left, right| left.0.total_cmp(&right.0)) {
             Some((_, disk)) => disk.queue_write(write, report_end),
             None => {
@@ -156,6 +163,7 @@ impl DiskSet {
         for (index, slot) in (0..).zip(&self.0) {
             match slot.use_tier(|disk| Some(disk.reads.is_slow())) {
                 _ if slot.is_released.load(SeqCst) => {}
+                _ if slot.is_unwritable.load(SeqCst) => faults.lost_indexes.push(index),
                 Some(true) => faults.slow_index = Some(index),
                 Some(false) => {}
                 None => faults.lost_indexes.push(index),

@@ -43,7 +43,7 @@ fn defer_accept(listener: &Socket) -> io::Result<()> {
     splitkey_link::set_tcp_option(listener, libc::TCP_DEFER_ACCEPT, 1)
 }
 
-/// Returns when a drain has begun and the backlog is empty.
+/// Returns when a drain has begun and the backlog is empty, or `listener` is released.
 pub(super) async fn accept_clients(listener: Listener, relay: &Relay) {
     let wait_for_link = async {
         while !relay.is_ready() {
@@ -55,6 +55,7 @@ pub(super) async fn accept_clients(listener: Listener, relay: &Relay) {
         .drain_signal
         .run_until_cancelled(listener.wait_for_activation()))
     .await;
+    let release = listener.wait_for_release();
     let (closed_sender, closed_receiver) = oneshot::channel();
     relay.workers[0].start_accepting(Acceptor {
         listener,
@@ -63,7 +64,7 @@ pub(super) async fn accept_clients(listener: Listener, relay: &Relay) {
         ready_at: Some(Instant::now()),
         _closed_sender: closed_sender,
     });
-    relay.drain_signal.cancelled().await;
+    relay.drain_signal.run_until_cancelled(release).await;
     relay.workers[0].stop_accepting();
     let _ = closed_receiver.await;
 }

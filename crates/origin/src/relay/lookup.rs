@@ -167,8 +167,8 @@ impl LookupBatch {
         task.0.split_results(task.1, task.2);
     }
 
-    /// `lookups` answer the first requests. The others met a stalled disk, and their blobs count as present:
-    /// a majority of the origins has them, and their reads go there.
+    /// `lookups` answer the first requests. The others met a stalled disk, so the remote source is
+    /// asked for their blobs.
     fn split_results(
         self,
         lookups: Vec<Lookup>,
@@ -180,7 +180,7 @@ impl LookupBatch {
             request.allows_remote_content |= self.store.is_cache();
             let lookup = lookups.next().unwrap_or(Lookup {
                 blob: request.blob,
-                is_present: true,
+                is_present: false,
                 content: None,
             });
             (request, lookup)

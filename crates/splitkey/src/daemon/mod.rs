@@ -262,6 +262,7 @@ pub async fn run<D: Daemon>(arguments: Arguments) -> anyhow::Result<()> {
         () = drain => {}
         _ = interrupts.recv() => {}
     }
+    process.listeners.close_sockets().await;
     tracing::info!("stopped");
     Ok(())
 }

@@ -71,8 +71,10 @@ pub(super) struct DiskSettings {
 
 pub(super) struct DiskTier {
     pub reads: DiskReads,
-    /// Counts the reads and writes that have waited for the disk and ended.
-    pub operation_count: AtomicU64,
+    /// Counts the reads that have waited for the disk and ended.
+    pub read_count: AtomicU64,
+    /// Counts the probes and batches of writes that have ended.
+    pub write_count: AtomicU64,
     takedowns: DiskTakedowns,
     opened_at: Instant,
     /// This disk's part of `METRICS.disk_used_bytes`.
@@ -104,7 +106,8 @@ impl DiskTier {
         let create_shard = |_| Index::new(size.0 / shard_count, settings.pooled_percent);
         let disk = Arc::new(Self {
             reads: DiskReads::new(),
-            operation_count: 0.into(),
+            read_count: 0.into(),
+            write_count: 0.into(),
             takedowns: DiskTakedowns::default(),
             opened_at: Instant::now(),
             reported_bytes: 0.into(),
@@ -174,7 +177,7 @@ impl DiskTier {
         };
         let result = self.read_stored_chunk(&stored, location, index);
         if may_wait {
-            self.operation_count.fetch_add(1, Relaxed);
+            self.read_count.fetch_add(1, Relaxed);
         }
         if let Err(error) = &result
             && may_wait
@@ -270,7 +273,7 @@ impl DiskTier {
                 self.insert_record(location, false);
                 has_new_records = true;
             }
-            self.operation_count.fetch_add(1, Relaxed);
+            self.read_count.fetch_add(1, Relaxed);
         }
         if let Some(error) = last_error.as_ref().filter(|_| !scan.has_failed) {
             tracing::warn!(%error, "cannot index all packs of the cache");

@@ -136,7 +136,7 @@ impl DiskTier {
                     self.storage.erase_record(location);
                 }
             }
-            self.operation_count.fetch_add(1, Relaxed);
+            self.write_count.fetch_add(1, Relaxed);
             reports
                 .into_iter()
                 .flatten()
