@@ -83,4 +83,4 @@ Only the sealing in a drain could go. It stays, because it gives apt 3 a close_n
 
 - Share at a timer instead of the 500 ms tick. With over eight origins, the tick and the batching add up to more than 1 s.
 - A stopping origin waits for a large package with requests behind it. It could seal that response for a client that repeats requests.
-- For H341, lengthen the delay if the connection was limited by the client's receive window.
+- For H1260, lengthen the delay if the connection was limited by the client's receive window.

@@ -67,6 +67,9 @@ bitflags::bitflags! {
         const FAILS_AT_EARLY_EOF = 1 << 27;
         /// It repeats a request whose response is cut only at another mirror.
         const FAILS_AFTER_CUT = 1 << 28;
+        /// It fails a complete response without `Connection: close` if it reads the end of the connection,
+        /// even with close_notify, before its caller has consumed the body.
+        const NEEDS_ANNOUNCED_CLOSE = 1 << 31;
 
         /// It joins a file's header or trailer with no other range, or verifies the result.
         const READS_FILE_ENDS = 1 << 29;

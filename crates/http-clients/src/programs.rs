@@ -37,6 +37,7 @@ pub(super) const CURL: C = C::DISCARDS_OLDER_RESPONSE;
 const APT: C = C::KEEPS_NEWER_INDEX
     .union(C::NEEDS_PERSISTENT_CONNECTION)
     .union(C::FAILS_AT_EARLY_EOF);
+const UNDICI: C = C::NEEDS_ANNOUNCED_CLOSE.union(C::FAILS_AFTER_CLOSE);
 const AXEL: C = C::PROBES_WITH_RANGE.union(C::DOWNLOADS_SEGMENTS);
 const LFTP: C = C::LEAVES_GAPS.union(C::DOWNLOADS_SEGMENTS);
 const LIBALPM: C = C::RESUMES_WITHOUT_CHECKSUM
@@ -115,7 +116,8 @@ static PROGRAMS: &[Program] = &[
     define_program("pnpm/",            Parser::Borrowed, NONE),
     define_program("yarn/",            Parser::Borrowed, NONE),
     define_program("axios/",           Parser::Borrowed, NONE),
-    define_program("node",             Parser::Borrowed, NONE),
+    define_program("node",             Parser::Borrowed, UNDICI),
+    define_program("undici",           Parser::Borrowed, UNDICI),
     define_program("Ruby",             Parser::Borrowed, NONE),
     define_program("bundler/",         Parser::Borrowed, NONE),
 ];

@@ -43,6 +43,8 @@ pub const NOT_FULL_PONG: u64 = u64::MAX - 2;
 /// Sent in the same way by an origin with many edges. The edge may then leave the link silent for
 /// [`LONG_IDLE_PING_DELAY`].
 pub const LONG_IDLE_PONG: u64 = u64::MAX - 3;
+/// Sent in the same way after the first `Ping` with [`RESPONSE_END_PING_FLAG`], except by release 0.5.0.
+pub const RESPONSE_END_PONG: u64 = u64::MAX - 8;
 pub const LONG_IDLE_PING_DELAY: Duration = Duration::from_mins(5);
 /// The longest outage for which both sides keep a link that has connections.
 pub const LINK_OUTAGE_TIMEOUT: Duration = Duration::from_mins(5);
@@ -58,6 +60,8 @@ pub const PADDING_PING_FLAG: u64 = 1 << 61;
 pub const PACKING_PING_FLAG: u64 = 1 << 60;
 /// Set in the value of a `Ping` to ask for open descriptors and `DelayShutdown` frames.
 pub const OPEN_DESCRIPTOR_PING_FLAG: u64 = 1 << 58;
+/// Set in the value of a `Ping` to ask for `ResponseEnd` and `RequestsAnswered` frames.
+pub const RESPONSE_END_PING_FLAG: u64 = 1 << 52;
 
 /// Whether a `Ping` with `value` is from a release before 0.5.0. That sets only some of [`RELEASE_PING_FLAGS`],
 /// or [`PACKING_PING_FLAG`] without [`OPEN_DESCRIPTOR_PING_FLAG`].
@@ -308,6 +312,15 @@ pub enum OriginFrame<'a> {
     /// The client fails a complete response if it reads an EOF without close_notify along with it. Only
     /// after a `Ping` with [`OPEN_DESCRIPTOR_PING_FLAG`].
     DelayShutdown,
+    /// The response that is being sent ends at this length of the connection's output, as credits count
+    /// it, or `u64::MAX` while that is unknown. A response that is sent at once needs none.
+    ResponseEnd(u64),
+    /// The responses to all requests in the first `input_length` bytes of `ClientData` end at
+    /// `output_length`. Only after `DelayShutdown`.
+    RequestsAnswered {
+        input_length: u64,
+        output_length: u64,
+    },
     /// Accepts an `Attach`, and precedes its records.
     Attached,
     /// Link frame.
@@ -502,6 +515,18 @@ impl<'a> OriginFrame<'a> {
                     if is_final { 0x8b } else { 0x8e }
                 }
                 Self::DelayShutdown => 0x8f,
+                Self::ResponseEnd(length) => {
+                    payload.put_u64(length);
+                    0xa0
+                }
+                Self::RequestsAnswered {
+                    input_length,
+                    output_length,
+                } => {
+                    payload.put_u64(input_length);
+                    payload.put_u64(output_length);
+                    0xa1
+                }
                 Self::Attached => 0x8c,
                 Self::HostExpiry(entries) => {
                     payload.put_slice(entries);
@@ -603,6 +628,11 @@ impl<'a> OriginFrame<'a> {
                     is_final: kind == 0x8b,
                 },
                 0x8f => Self::DelayShutdown,
+                0xa0 => Self::ResponseEnd(payload.try_get_u64()?),
+                0xa1 => Self::RequestsAnswered {
+                    input_length: payload.try_get_u64()?,
+                    output_length: payload.try_get_u64()?,
+                },
                 0x8c => Self::Attached,
                 0x95 => Self::HostExpiry(std::mem::take(payload)),
                 0x8d => Self::ReadTime(ReadTime {

@@ -4,7 +4,7 @@ The test environment has apt 2, so the client here emulates apt 3: it has its Us
 that would block. `H340 --tagged` shows the same with a real apt 3 first in PATH.
 Trigger: the whole response is unread in the client's receive buffer when the origin is killed, and for 10 s afterwards.
 Expected: that read loop ends without an error. Got: the edge's FIN, without close_notify.
---control kills no origin.
+--control kills no origin. With --unanswered (H1260), the client has sent a further request, which no origin reads.
 """
 
 import fcntl
@@ -16,7 +16,7 @@ import termios
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, log_line
+from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line
 from regressions.support.cluster import KIB, Cluster, create_content, find_serving_origin
 from regressions.support.waiting import wait_until
 
@@ -42,7 +42,8 @@ def read_available_bytes(stream):
     return received, None
 
 
-@pytest.mark.bug("H341", xfail=True, strict=False)
+@pytest.mark.bug("H341")
+@pytest.mark.bug("H1260", "--unanswered", xfail=True, strict=False)
 def test_late_openssl_reader_gets_eof_error():
     content = create_content(0, 30 * KIB)
     with Cluster(origin_count=3) as cluster:
@@ -54,6 +55,8 @@ def test_late_openssl_reader_gets_eof_error():
         wait_until(lambda: count_unread_bytes(stream) > len(content), 30)
         if not IS_CONTROL:
             cluster.kill_node(find_serving_origin(cluster))
+        if "--unanswered" in ARGUMENTS:
+            stream.sendall(REQUEST)
         poller = select.poll()
         poller.register(stream, select.POLLRDHUP)
         log_line("FIN received:", bool(poller.poll(READ_DELAY_SECONDS * 1000)))

@@ -18,7 +18,7 @@ from regressions.support.cluster import MIB, Cluster, create_content, find_servi
 from regressions.support.http_client import SlowDownload
 
 
-@pytest.mark.bug("H652", xfail=True)
+@pytest.mark.bug("H652")
 def test_short_pause_cuts_capped_downloads():
     with Cluster(origin_count=3, origin_settings=("concentrate_load=true",)) as cluster:
         content = create_content(1, 40 * MIB)

@@ -44,7 +44,7 @@ const MIN_PIGGYBACKED_CREDIT: u64 = 64 << 10;
 const REFILL_TIME: Duration = Duration::from_millis(400);
 /// A response that has run for this long is worth waiting for, since its client may not resume.
 const ESTABLISHED_AGE: Duration = Duration::from_secs(3);
-/// An opaque response is taken to be complete after this long without progress.
+/// From an origin of release 0.5.0, a response is taken to be complete after this long without progress.
 const COMPLETION_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Connection<Socket, Source: ContentSource> {
@@ -61,6 +61,10 @@ pub(super) struct Connection<Socket, Source: ContentSource> {
     pub unreleased: Option<Box<UnreleasedDescriptors>>,
     /// The origin has sent `DelayShutdown`, and no alert.
     pub needs_shutdown_delay: bool,
+    /// From the last `ResponseEnd`.
+    pub response_end: u64,
+    /// The input and output lengths of the last `RequestsAnswered`.
+    pub answered_lengths: (u64, u64),
     pub queue: SendQueue<Source>,
     pub rate: ClientRate,
     /// Start of the current timeout.
@@ -139,6 +143,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
             download: None,
             unreleased: None,
             needs_shutdown_delay: false,
+            response_end: 0,
+            answered_lengths: (0, 0),
             queue: SendQueue::new(),
             rate: ClientRate::new(now),
             progress_time: now,
@@ -260,10 +266,17 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
     }
 
     /// Ends [`Phase::DelayingShutdown`] when that is due. Call it after [`Self::poll_progress`].
-    pub fn poll_shutdown(&mut self, now: Instant) {
+    pub fn poll_shutdown(&mut self, config: &RelayConfig, now: Instant) {
+        // A client that awaits no response loses nothing by a late EOF, and sends a request or closes
+        // once it has read its buffer.
+        let delay = match self.answered_lengths == (self.received_length, self.queue.pushed_length)
+        {
+            true => SHUTDOWN_DELAY.max(config.send_timeout / 2),
+            false => SHUTDOWN_DELAY,
+        };
         if matches!(self.phase, Phase::DelayingShutdown { .. })
             && self.unacknowledged_length == 0
-            && now - self.progress_time >= SHUTDOWN_DELAY
+            && now - self.progress_time >= delay
         {
             // The next read reports an error.
             let _ = self.socket.write(INCOMPLETE_RECORD);
@@ -500,11 +513,15 @@ impl<Socket: ClientSocket, Source: ContentSource> Connection<Socket, Source> {
         self.credit_time = now;
     }
 
-    /// Whether a response was in progress, and not new, when its link fell silent at `silence_time`.
+    /// Whether a response was in progress, and not new, when `link` fell silent.
     /// That then holds through later silences, since a link's two directions recover separately.
-    pub fn check_established_download(&mut self, silence_time: Instant) -> bool {
-        self.is_established |= self.request_time + ESTABLISHED_AGE <= silence_time
-            && self.progress_time + COMPLETION_DELAY >= silence_time;
+    pub fn check_established_download(&mut self, link: &Link) -> bool {
+        let is_old = self.request_time + ESTABLISHED_AGE <= link.input_time;
+        if link.announces_response_ends {
+            self.is_established |= is_old;
+            return self.is_established && self.queue.pushed_length < self.response_end;
+        }
+        self.is_established |= is_old && self.progress_time + COMPLETION_DELAY >= link.input_time;
         self.is_established && !self.queue.is_range_complete
     }
 

@@ -11,7 +11,8 @@ use std::{
 use splitkey_link::frame::{
     ConnectionId, EdgeFrame, FULL_PONG, HostExpiry, LINK_ID, LONG_IDLE_PING_DELAY, LONG_IDLE_PONG,
     LiteralDecoder, MAX_RETRANSMISSION_DELAY, NOT_FULL_PONG, OPEN_DESCRIPTOR_PING_FLAG, OriginLoad,
-    PACKING_PING_FLAG, PADDING_PING_FLAG, RELEASE_PING_FLAGS, SUCCESSOR_PONG,
+    PACKING_PING_FLAG, PADDING_PING_FLAG, RELEASE_PING_FLAGS, RESPONSE_END_PING_FLAG,
+    RESPONSE_END_PONG, SUCCESSOR_PONG,
 };
 
 use super::{
@@ -106,6 +107,8 @@ pub(super) struct Link {
     pub has_successor: bool,
     /// The origin has sent [`LONG_IDLE_PONG`].
     allows_long_idle: bool,
+    /// The origin has sent [`RESPONSE_END_PONG`].
+    pub announces_response_ends: bool,
     /// The open connections that have sent a request after the latest ping. Once it is longer than
     /// [`MAX_UNCONFIRMED_ID_COUNT`], only a ping changes it.
     unconfirmed_ids: Vec<ConnectionId>,
@@ -142,10 +145,14 @@ impl Link {
             is_retired: false,
             has_successor: false,
             allows_long_idle: false,
+            announces_response_ends: false,
             unconfirmed_ids: Vec::new(),
             probe: Probe::ScheduledAt(now),
             last_ping: (
-                RELEASE_PING_FLAGS | PACKING_PING_FLAG | OPEN_DESCRIPTOR_PING_FLAG,
+                RELEASE_PING_FLAGS
+                    | PACKING_PING_FLAG
+                    | OPEN_DESCRIPTOR_PING_FLAG
+                    | RESPONSE_END_PING_FLAG,
                 now,
             ),
             silence_start_time: None,
@@ -350,6 +357,7 @@ impl Link {
     pub fn handle_pong(&mut self, value: u64, least_latency: Option<Duration>, now: Instant) {
         self.has_successor |= value == SUCCESSOR_PONG;
         self.allows_long_idle |= value == LONG_IDLE_PONG;
+        self.announces_response_ends |= value == RESPONSE_END_PONG;
         if matches!(value, FULL_PONG | NOT_FULL_PONG) {
             self.candidate.is_at_connection_limit = value == FULL_PONG;
         }

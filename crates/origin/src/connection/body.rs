@@ -250,6 +250,7 @@ impl Established {
             self.phase = Phase::Sending(body);
         } else {
             self.outcomes.set_end(self.transport.get_queued_length());
+            self.announce_body_end(context);
             if body.is_last {
                 self.start_closing(Alert::CloseNotify, context);
             }

@@ -42,6 +42,8 @@ pub(crate) struct Peer {
     pub literal_encoder: Option<LiteralEncoder>,
     /// The edge has asked for open descriptors and `DelayShutdown` frames.
     pub accepts_open_descriptors: bool,
+    /// The edge has asked for `ResponseEnd` and `RequestsAnswered` frames.
+    pub accepts_response_ends: bool,
     /// The edge or this origin is shutting down.
     pub is_draining: bool,
     /// When the link was last found silent.

@@ -19,6 +19,7 @@ use super::{
     count_error,
     input::{InputWindow, RequestBuffer},
     outcomes::OutcomeTracker,
+    response_ends::AnnouncedEnds,
     trace::Trace,
     transport::Alert,
     unread::UnreadResponses,
@@ -103,6 +104,9 @@ pub(crate) struct Established {
     pub(super) repeats_requests: bool,
     /// The edge has been sent `DelayShutdown`.
     pub(super) has_delayed_shutdown: bool,
+    pub(super) announced_ends: AnnouncedEnds,
+    /// A drain leaves the close to the client, or announces it in the next response.
+    pub(super) needs_announced_close: bool,
     /// The edge wants the client at another origin.
     has_drain_request: bool,
     /// The edge's value when the connection was established.
@@ -141,6 +145,8 @@ impl Established {
             deferred_since: None,
             repeats_requests: false,
             has_delayed_shutdown: false,
+            announced_ends: AnnouncedEnds::default(),
+            needs_announced_close: false,
             has_drain_request: false,
         }
     }
@@ -187,6 +193,7 @@ impl Established {
             // The client then sees the close with the end of its response.
             if self.is_draining(context)
                 && !self.repeats_requests
+                && !self.needs_announced_close
                 && self.is_idle()
                 && remaining_seconds >= MIN_REMAINING_DURATION.as_secs_f64()
             {
@@ -300,11 +307,12 @@ impl Established {
         self.record_progress(context);
         self.count_progress(context);
         self.update_descriptor(context)?;
+        self.announce_response_end(context);
         self.release_cold_permit(context.now);
         if self.requests.bytes.is_empty() {
             self.requests.bytes = Vec::new();
         }
-        let is_draining = self.is_draining(context);
+        let is_draining = self.is_draining(context) && !self.needs_announced_close;
         if let Phase::Sending(body) = &mut self.phase {
             body.is_waiting_for_budget = false;
             body.is_last |= is_draining && !self.repeats_requests;
@@ -424,6 +432,8 @@ impl Established {
             self.phase = Phase::Reading {
                 head_started_at: head_started_at.or(Some(context.now)),
             };
+        } else {
+            self.announce_answered_requests(context);
         }
         if self.input_window.has_ended {
             self.start_closing(Alert::CloseNotify, context);

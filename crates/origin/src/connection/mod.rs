@@ -17,6 +17,7 @@ mod output;
 mod pipeline;
 mod push;
 mod requests;
+mod response_ends;
 mod rules;
 mod sealing;
 mod served;

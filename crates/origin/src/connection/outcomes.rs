@@ -204,6 +204,8 @@ impl Established {
         context: &mut Context,
     ) -> Option<OpenResponse> {
         self.repeats_requests = request.repeats_after_close();
+        self.needs_announced_close =
+            (request.capabilities).contains(splitkey_http::Capabilities::NEEDS_ANNOUNCED_CLOSE);
         self.announce_delayed_shutdown(request, context);
         let (environment, peer) = (&mut *context.environment, &mut *context.peer);
         let (tracker, mode) = (&mut self.outcomes, self.transport.get_mode());

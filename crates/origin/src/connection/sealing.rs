@@ -88,7 +88,8 @@ impl Established {
     fn try_seal(&mut self, context: &mut Context) -> Option<()> {
         let response = self.outcomes.get_only_response()?;
         let is_idle = self.is_idle();
-        if !(context.environment.is_draining && is_idle || matches!(self.phase, Phase::Closing)) {
+        let is_draining = context.environment.is_draining && !self.needs_announced_close;
+        if !(is_draining && is_idle || matches!(self.phase, Phase::Closing)) {
             return None;
         }
         let summary = response.to_summary(self.client_address, context);

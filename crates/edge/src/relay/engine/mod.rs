@@ -333,6 +333,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 }
             }
             OriginFrame::DelayShutdown => connection.needs_shutdown_delay = true,
+            OriginFrame::ResponseEnd(length) => connection.response_end = length,
+            OriginFrame::RequestsAnswered {
+                input_length,
+                output_length,
+            } => connection.answered_lengths = (input_length, output_length),
             OriginFrame::Splice(splice) => queue.push_splice(splice, &self.source)?,
             OriginFrame::InputCredit { consumed } => {
                 connection.input_limit = consumed.saturating_add(INPUT_WINDOW);

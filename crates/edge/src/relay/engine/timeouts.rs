@@ -144,7 +144,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             };
             connection.send_credit(&mut self.links, now);
             connection.poll_progress(now);
-            connection.poll_shutdown(now);
+            connection.poll_shutdown(&self.config, now);
             if now - connection.progress_time
                 >= connection.get_timeout(&self.config).min(max_timeout)
             {
@@ -180,7 +180,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
                 }
             } else if link.liveness >= Liveness::Silent
                 && !connection.expects_holder()
-                && !connection.check_established_download(link.input_time)
+                && !connection.check_established_download(link)
                 && is_closing
                 && (connection.queue.is_empty() || connection.queue.discard_incomplete_response())
             {

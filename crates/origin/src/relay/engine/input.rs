@@ -5,7 +5,8 @@ use std::{mem, net::SocketAddr, time::Instant};
 use slotmap::Key;
 use splitkey_link::frame::{
     Attach, CloseReason, ConnectionId, EdgeFrame, LINK_ID, OPEN_DESCRIPTOR_PING_FLAG, OriginFrame,
-    PACKING_PING_FLAG, PADDING_PING_FLAG, ReadTime, is_outdated_ping,
+    PACKING_PING_FLAG, PADDING_PING_FLAG, RESPONSE_END_PING_FLAG, RESPONSE_END_PONG, ReadTime,
+    is_outdated_ping,
 };
 
 use super::{Engine, LinkIndex};
@@ -57,6 +58,12 @@ impl Engine {
                         .push(SentKind::Control, LINK_ID, OriginFrame::Pong(value));
                     if self.is_fleet_large && value & OPEN_DESCRIPTOR_PING_FLAG != 0 {
                         link.announce_idle_allowance();
+                    }
+                    if value & RESPONSE_END_PING_FLAG != 0
+                        && !mem::replace(&mut link.peer.accepts_response_ends, true)
+                    {
+                        let frame = OriginFrame::Pong(RESPONSE_END_PONG);
+                        link.peer.output.push(SentKind::Control, LINK_ID, frame);
                     }
                     if value & PADDING_PING_FLAG != 0 {
                         link.send_padding(now);

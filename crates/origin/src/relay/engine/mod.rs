@@ -211,6 +211,7 @@ impl Engine {
             output: Default::default(),
             literal_encoder: None,
             accepts_open_descriptors: false,
+            accepts_response_ends: false,
             silence_time: None,
             is_draining: false,
             controller: Default::default(),
