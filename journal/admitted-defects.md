@@ -106,7 +106,7 @@ W54, X804, H101, H352, H805, B404 and U805 to U807 could perhaps be shown on one
 | X22: former symlinks stay in memory | Each credential's share is bounded |
 | Join exchanges have no global limit | The limit of handshakes for each address bounds them. A global limit would let two networks block all joins |
 | H301: a full origin refuses new clients while all its connections wait for a response | None of them is idle, so a refusal is the promised answer |
-| The X25519 and ECDSA kernels lack some tests | No wrong result is known. It is a gap of the tests |
+| The ECDSA kernel and the vector instructions are tested only on a CPU with AVX-512 IFMA | No wrong result is known. Every CPU runs the [X25519 ladders over emulated vectors](handshake-kernels.md#checks) |
 | H243: a sole origin waits for its blob disk | No other copy exists |
 | B11, U7: cold packages take up to 7 s beside silent peers, and 2 s during a sole origin's restart | Within the promised 8 s. H635 is the longer stall |
 | H7: a successor that fails at every start leaves no process; H51: a peer dies during the notice | The first needs a fault that stops any process, and the second takes two origins of three |

@@ -59,7 +59,9 @@ At 6,000 requests a second that machine's noise exceeded the gain. In a profile 
 - The ignored test `time_does_not_depend_on_the_scalar` compares fixed and random scalars. Its nine t statistics were within 1.2, with 200,000 samples each.
 - In the disassembly, the kernels' conditional branches depend only on loop counters, lengths and the modulus. The compiler had turned the selection of a table entry into stores masked by the secret; `replace_secret_lanes` prevents that.
 - Named copies of scalars are zeroized. What the compiler spills to the stack is not, as in AWS-LC's assembly.
-- A CPU without IFMA runs none of the kernels' tests, and says so on standard error.
+- Every CPU compares both X25519 ladders with AWS-LC, by compiling their source over emulated vectors (`emulation.rs`): all 14 encodings of the points of small order, every non-canonical residue, and 2,000
+  drawn points. It also proves the limb bounds and checks the inversions. These tests were written on a CPU with AVX2 but no AVX-512, so their branch for the real kernels has not run yet.
+- The instructions in `vector.rs` and the P-256 kernel are tested only on a CPU with IFMA. Others say so on standard error.
 
 ## Not built
 

@@ -222,15 +222,9 @@ mod vector {
 
 #[test]
 fn no_input_of_either_ladder_overflows_a_limb() {
-    if super::Ifma::detect().is_none() {
-        return eprintln!("not run: this CPU lacks AVX-512 IFMA");
-    }
     let bytes = [0; 32];
-    // SAFETY: the CPU has the target features.
-    unsafe {
-        x25519::run_ladder(&bytes, &bytes);
-        x25519::run_ladders(&[(&bytes, &bytes); LANE_COUNT]);
-    }
+    x25519::run_ladder(&bytes, &bytes);
+    x25519::run_ladders(&[(&bytes, &bytes); LANE_COUNT]);
     let counts = vector::UNPAIRED_HALVES.take();
     assert!(!counts.is_empty());
     let unpaired = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count != 0));

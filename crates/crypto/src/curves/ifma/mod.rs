@@ -8,9 +8,27 @@
 // Unrolled loops have expressions that are trivial for some constant indexes.
 #![allow(clippy::identity_op, clippy::erasing_op, clippy::reversed_empty_ranges)]
 
-mod inversion;
+/// The tests compile `x25519.rs` again without the target features, so that any CPU can run it.
+#[cfg(test)]
+macro_rules! enable_target_features {
+    ($function:item) => {
+        $function
+    };
+}
+
+#[cfg(test)]
+mod emulation;
 #[cfg(test)]
 mod limb_bounds;
+
+macro_rules! enable_target_features {
+    ($function:item) => {
+        #[target_feature(enable = "avx512f,avx512ifma")]
+        $function
+    };
+}
+
+mod inversion;
 mod p256;
 #[cfg(test)]
 mod tests;

@@ -13,14 +13,19 @@ use super::{
 };
 use crate::curves::{ORDER, ecdsa::parse_big_endian, x25519::multiply_with_library};
 
-/// Calls `check_case` with a seeded generator, unless the CPU cannot run the kernels.
+/// Calls `check_case` with a seeded generator.
+fn run_scalar_cases(mut check_case: impl FnMut(&mut StdRng)) {
+    let case_count = std::env::var("CURVE_TEST_CASES").map_or(2000, |count| count.parse().unwrap());
+    let mut rng = StdRng::seed_from_u64(case_count);
+    (0..case_count).for_each(|_| check_case(&mut rng));
+}
+
+/// Like [`run_scalar_cases`], unless the CPU cannot run the kernels.
 fn run_cases(mut check_case: impl FnMut(Ifma, &mut StdRng)) {
     let Some(kernels) = Ifma::detect() else {
         return eprintln!("not run: this CPU lacks AVX-512 IFMA");
     };
-    let case_count = std::env::var("CURVE_TEST_CASES").map_or(2000, |count| count.parse().unwrap());
-    let mut rng = StdRng::seed_from_u64(case_count);
-    (0..case_count).for_each(|_| check_case(kernels, &mut rng));
+    run_scalar_cases(|rng| check_case(kernels, rng));
 }
 
 /// Draws `width` bits. Most values are extremes or long runs, which provoke rare carries.
@@ -42,7 +47,7 @@ fn draw_limb(rng: &mut StdRng, width: u32) -> u64 {
 }
 
 /// Draws an integer that is uniform, has extreme limbs, or is next to a multiple of `modulus`.
-fn draw_words(rng: &mut StdRng, modulus: &Words) -> Words {
+pub(super) fn draw_words(rng: &mut StdRng, modulus: &Words) -> Words {
     let offset = [rng.random_range(0..20), 0, 0, 0];
     match rng.random_range(0..8) {
         0 | 1 => rng.random(),
@@ -82,7 +87,7 @@ fn draw_residue(rng: &mut StdRng, modulus: &Words) -> Words {
     compute_residue(&to_integer(&draw_words(rng, modulus), 64), modulus)
 }
 
-fn to_bytes(words: Words) -> [u8; 32] {
+pub(super) fn to_bytes(words: Words) -> [u8; 32] {
     words
         .map(u64::to_le_bytes)
         .as_flattened()
@@ -92,7 +97,7 @@ fn to_bytes(words: Words) -> [u8; 32] {
 
 #[test]
 fn inverses_are_right() {
-    run_cases(|_, rng| {
+    run_scalar_cases(|rng| {
         for modulus in [x25519::PRIME, p256::FIELD.words, ORDER] {
             let value = draw_residue(rng, &modulus);
             let inverse = inversion::invert(&value, &modulus);

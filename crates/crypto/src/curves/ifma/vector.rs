@@ -2,19 +2,23 @@
 //!
 //! These methods are safe only because every caller runs below a method of [`super::Ifma`].
 
+#[path = "limbs.rs"]
+mod limbs;
+
 use std::{
     arch::x86_64::*,
     mem::transmute,
     ops::{Add, BitAnd, Shl, Shr, Sub},
 };
 
+pub(super) use self::limbs::{Limbs, map_limbs};
 use super::LANE_COUNT;
 
 /// Bit `i` selects lane `i`.
 pub(super) type LaneMask = u8;
 
 #[derive(Clone, Copy)]
-pub(super) struct Vector(__m512i);
+pub struct Vector(__m512i);
 
 macro_rules! call_intrinsic {
     ($call:expr) => {
@@ -120,40 +124,7 @@ implement_operator!(BitAnd<u64>, bitand, _mm512_and_si512, Vector::broadcast);
 implement_operator!(Shl<u64>, shl, _mm512_sllv_epi64, Vector::broadcast);
 implement_operator!(Shr<u64>, shr, _mm512_srlv_epi64, Vector::broadcast);
 
-/// One integer in each lane, least significant limb first. The operators propagate no carries.
-#[derive(Clone, Copy)]
-pub(super) struct Limbs(pub [Vector; 5]);
-
-/// Evaluates `$limb` for each `$index` of a limb.
-macro_rules! map_limbs {
-    (|$index:ident| $limb:expr) => {{
-        let mut result = Limbs::ZERO;
-        for $index in 0..5 {
-            result.0[$index] = $limb;
-        }
-        result
-    }};
-}
-pub(super) use map_limbs;
-
 impl Limbs {
-    pub const ZERO: Self = Self([Vector::ZERO; 5]);
-
-    #[inline(always)]
-    pub fn broadcast(limbs: [u64; 5]) -> Self {
-        map_limbs!(|index| Vector::broadcast(limbs[index]))
-    }
-
-    #[inline(always)]
-    pub fn get_lane(&self, lane_index: usize) -> [u64; 5] {
-        self.0.map(|limb| limb.to_lanes()[lane_index])
-    }
-
-    #[inline(always)]
-    pub fn replace_lanes(self, mask: LaneMask, other: Self) -> Self {
-        map_limbs!(|index| self.0[index].replace_lanes(mask, other.0[index]))
-    }
-
     /// Like [`Self::replace_lanes`], but only in registers: `mask` selects no bytes of a load or a store.
     #[inline]
     #[target_feature(enable = "avx512f")]
@@ -161,28 +132,5 @@ impl Limbs {
         map_limbs!(|index| (self.0[index].hide_lanes())
             .replace_lanes(mask, other.0[index].hide_lanes())
             .hide_lanes())
-    }
-
-    #[inline(always)]
-    pub fn permute_lanes(self, indexes: Vector) -> Self {
-        map_limbs!(|index| self.0[index].permute_lanes(indexes))
-    }
-}
-
-impl Add for Limbs {
-    type Output = Self;
-
-    #[inline(always)]
-    fn add(self, other: Self) -> Self {
-        map_limbs!(|index| self.0[index] + other.0[index])
-    }
-}
-
-impl Sub for Limbs {
-    type Output = Self;
-
-    #[inline(always)]
-    fn sub(self, other: Self) -> Self {
-        map_limbs!(|index| self.0[index] - other.0[index])
     }
 }
