@@ -1,7 +1,9 @@
-# H602: slow uploads to a bucket exclude other publishers (open)
+# H602: slow uploads to a bucket excluded other publishers
 
 - **Found by:** an independent test (a model).
 - **Symptom:** two large publishes over 16 Mbit/s made another credential's publish of 20 MiB fail at all three origins for lack of upload memory.
-- **Cause:** `bucket/uploads.rs` reserves a whole pack from one pool as soon as its header arrives.
-- **Untried remedy:** give each credential a share of the pool, or reserve bytes as they arrive.
-- **Test:** `scripts/test-regressions H602`, an expected failure.
+- **Cause:** `bucket/uploads.rs` reserved a whole pack from one pool as soon as its header arrived.
+- **Fix:** each blob is reserved when it starts to arrive, and released when the bucket has it. A credential may hold at most four times the unused memory (`upload_memory.rs`).
+- **Rejected:** either half alone. Shares alone would fail the second slow publish of one credential, and reservations by the blob would not stop 16 slow blobs of 64 MiB.
+- **Cost:** one credential gets 819 MiB instead of 1 GiB, and each blob takes a lock twice.
+- **Test:** `scripts/test-regressions H602`; `credentials_that_take_their_shares_leave_memory_for_another`.

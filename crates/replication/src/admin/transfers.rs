@@ -131,7 +131,7 @@ pub(super) async fn upload_stripe(
     let notifier = replicator.clone();
     let _permit = replicator.acquire_client_permit(&peer.name)?;
     if replicator.writes_to_bucket() {
-        return Ok(replicator.upload_stripe_to_bucket(body).await?);
+        return Ok(replicator.upload_stripe_to_bucket(body, peer.name).await?);
     }
     let receive = pack::receive_body(body, move |body| {
         let (stripe, mut input) = pack::decode_body::<Stripe>(body)?;
@@ -177,7 +177,7 @@ pub(super) async fn upload_pack(
 ) -> Result<(), rpc::Rejection> {
     let _permit = replicator.acquire_client_permit(&peer.name)?;
     if replicator.writes_to_bucket() {
-        return Ok(replicator.upload_pack_to_bucket(body).await?);
+        return Ok(replicator.upload_pack_to_bucket(body, peer.name).await?);
     }
     let receive = replicator.receive_pack(body);
     let receive = replicator.0.disk_probe.run_unless_stalled(receive);

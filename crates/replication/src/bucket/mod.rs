@@ -15,6 +15,7 @@ mod report;
 mod routes;
 mod scrub;
 mod unchecked_objects;
+mod upload_memory;
 mod uploads;
 mod writer;
 

@@ -3,7 +3,6 @@
 use std::{
     io::{self, Read},
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use axum::body::Body;
@@ -18,32 +17,22 @@ use splitkey_catalog::{
 };
 use splitkey_store::{BlobRef, Proof, Segment, VerifiedSegment, stream::get_encoded_size};
 use tokio::{
-    runtime::Handle,
-    sync::{OnceCell, OwnedSemaphorePermit, Semaphore, watch},
+    sync::{OnceCell, watch},
     time::timeout,
 };
 
-use super::writer::{ObjectWriter, UploadScope, check_blob_size};
+use super::{
+    upload_memory::{MemoryPermit, UploadMemory},
+    writer::{ObjectWriter, UploadScope, check_blob_size},
+};
 use crate::{Replicator, admin::RequestError};
 
-/// For all uploads at one origin. One publish uses up to 640 MiB.
-const MEMORY_SIZE: usize = 1 << 30;
-/// An upload that waits holds up the others on its connection, so it is soon sent to another origin.
-const MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
 const PACK_REQUEST_COUNT: usize = 8;
 
+#[derive(Default)]
 pub(super) struct Uploads {
-    memory: Arc<Semaphore>,
+    memory: Arc<UploadMemory>,
     striped: Mutex<FxHashMap<BlobRef, Weak<StripedUpload>>>,
-}
-
-impl Default for Uploads {
-    fn default() -> Self {
-        Self {
-            memory: Arc::new(Semaphore::new(MEMORY_SIZE)),
-            striped: Mutex::default(),
-        }
-    }
 }
 
 /// Shared by the stripes of one blob.
@@ -58,14 +47,6 @@ struct StripedUpload {
 }
 
 impl Uploads {
-    /// Blocks.
-    fn reserve_memory(&self, size: u64) -> io::Result<OwnedSemaphorePermit> {
-        let permit = self.memory.clone().acquire_many_owned(size as u32);
-        let permit = Handle::current().block_on(async { timeout(MEMORY_TIMEOUT, permit).await });
-        (permit.ok().and_then(Result::ok))
-            .ok_or_else(|| io::Error::other("other uploads use all of this origin's upload memory"))
-    }
-
     fn join_striped_upload(&self, blob: BlobRef, scope: &Arc<UploadScope>) -> Arc<StripedUpload> {
         let mut uploads = self.striped.lock();
         uploads.retain(|_, upload| upload.strong_count() > 0);
@@ -95,17 +76,36 @@ fn read_bytes(input: &mut impl Read, size: u64) -> io::Result<Bytes> {
     Ok(content.into())
 }
 
+/// Holds its memory until the bucket has the last of its slices.
+struct ReservedContent {
+    content: Bytes,
+    _permit: MemoryPermit,
+}
+
+impl AsRef<[u8]> for ReservedContent {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
 fn write_packed_blob(
     writer: &mut ObjectWriter,
     blob: BlobRef,
     input: &mut impl Read,
+    reserve_memory: impl FnOnce(u64) -> io::Result<MemoryPermit>,
 ) -> io::Result<()> {
     check_blob_size(blob)?;
     if blob.size > MAX_UNSTRIPED_SIZE {
         let message = format!("a blob of {} bytes must be sent in stripes", blob.size);
         return Err(reject_content(message));
     }
-    write_content(writer, blob, read_bytes(input, blob.size)?)
+    let _permit = reserve_memory(blob.size)?;
+    let content = read_bytes(input, blob.size)?;
+    write_content(
+        writer,
+        blob,
+        Bytes::from_owner(ReservedContent { content, _permit }),
+    )
 }
 
 fn write_content(writer: &mut ObjectWriter, blob: BlobRef, content: Bytes) -> io::Result<()> {
@@ -130,7 +130,11 @@ impl Replicator {
     }
 
     /// Returns once the blobs of a [pack] are durable and recorded.
-    pub(crate) async fn upload_pack_to_bucket(&self, body: Body) -> Result<(), RequestError> {
+    pub(crate) async fn upload_pack_to_bucket(
+        &self,
+        body: Body,
+        credential: Arc<str>,
+    ) -> Result<(), RequestError> {
         let (scope, inner) = (self.open_upload_scope().await?, self.0.clone());
         let mut writer = ObjectWriter::new(scope.clone(), PACK_REQUEST_COUNT);
         let receive = pack::receive_body(body, move |body| {
@@ -141,9 +145,15 @@ impl Replicator {
                     "a pack of {size} bytes is too large"
                 )));
             }
-            let _memory = (inner.bucket.uploads).reserve_memory(size.min(pack::MAX_PACK_SIZE))?;
+            let reserve_memory = |size| {
+                inner
+                    .bucket
+                    .uploads
+                    .memory
+                    .reserve_memory(&credential, size)
+            };
             for blob in blobs {
-                write_packed_blob(&mut writer, blob, &mut input)?;
+                write_packed_blob(&mut writer, blob, &mut input, reserve_memory)?;
             }
             writer.finish()
         });
@@ -170,7 +180,11 @@ impl Replicator {
     }
 
     /// Returns once every stripe of the blob is durable, and the blob is recorded.
-    pub(crate) async fn upload_stripe_to_bucket(&self, body: Body) -> Result<(), RequestError> {
+    pub(crate) async fn upload_stripe_to_bucket(
+        &self,
+        body: Body,
+        credential: Arc<str>,
+    ) -> Result<(), RequestError> {
         let (scope, inner) = (self.open_upload_scope().await?, self.0.clone());
         let receive = pack::receive_body(body, move |body| {
             let (stripe, mut input) = pack::decode_body::<Stripe>(body)?;
@@ -186,7 +200,8 @@ impl Replicator {
                     format!("only a blob over 64 MiB has stripes, and then {STRIPE_COUNT}");
                 return Err(reject_content(message));
             }
-            let _memory = inner.bucket.uploads.reserve_memory(2 * MAX_PART_SIZE)?;
+            let _memory =
+                (inner.bucket.uploads.memory).reserve_memory(&credential, 2 * MAX_PART_SIZE)?;
             let upload = inner.bucket.uploads.join_striped_upload(blob, &scope);
             let _activity = upload.activity.clone();
             let read_segment = |segment: Segment| {
