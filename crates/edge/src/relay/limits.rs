@@ -77,6 +77,10 @@ impl ConnectionLimits {
         }
     }
 
+    pub fn get_used_fraction(&self) -> f64 {
+        self.tracker.len() as f64 / self.max_connections as f64
+    }
+
     pub fn acquire_permit(self: &Arc<Self>, client: IpAddr) -> Result<ClientPermit, Outcome> {
         if self.block_list.borrow().contains(client) {
             return Err(Outcome::Blocked);

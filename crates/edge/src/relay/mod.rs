@@ -88,6 +88,7 @@ pub fn start(
     metrics::initialize();
     let listener = listeners.bind_with(inputs.listen_address, listener::set_client_options)?;
     let accepting_count = Arc::default();
+    let limits = Arc::new(ConnectionLimits::new(&config));
     let workers = (0..config.workers.get().min(MAX_WORKER_COUNT)).map(|index| {
         WorkerHandle::spawn(
             index,
@@ -95,13 +96,14 @@ pub fn start(
             inputs.cache.clone(),
             inputs.digest_clients.clone(),
             Arc::clone(&accepting_count),
+            Arc::clone(&limits),
         )
     });
     let relay = Relay {
         workers: workers
             .collect::<Result<_, _>>()
             .context("cannot start a relay worker")?,
-        limits: Arc::new(ConnectionLimits::new(&config)),
+        limits,
         drain_signal: CancellationToken::new(),
     };
     splitkey_link::spawn_supervised(connector::maintain_links(

@@ -27,7 +27,8 @@ use splitkey_network::BlockList;
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    ClientPermit, ClientSocket, ContentSource, DigestClient, Engine, LinkHealth, RelayConfig,
+    ClientPermit, ClientSocket, ConnectionLimits, ContentSource, DigestClient, Engine, LinkHealth,
+    RelayConfig,
     assignment::OriginReport,
     batching::Batching,
     listener::Acceptor,
@@ -99,6 +100,7 @@ impl WorkerHandle {
         cache: impl ContentSource + Send + 'static,
         digest_clients: mpsc::Sender<DigestClient>,
         accepting_count: Arc<AtomicUsize>,
+        limits: Arc<ConnectionLimits>,
     ) -> io::Result<Arc<Self>> {
         let (poller, registry) = Poller::create()?;
         let handle = Arc::new(Self {
@@ -117,6 +119,7 @@ impl WorkerHandle {
         let worker_handle = Arc::clone(&handle);
         let create_worker = move || Worker {
             handle: worker_handle,
+            limits,
             acceptor: None,
             batching: Batching::new(config.batch_delay, Instant::now()),
             engine: Engine::new(config, cache, rand::random(), Instant::now()),
@@ -199,6 +202,7 @@ impl WorkerHandle {
 
 struct Worker<Source: ContentSource> {
     handle: Arc<WorkerHandle>,
+    limits: Arc<ConnectionLimits>,
     acceptor: Option<Box<Acceptor>>,
     batching: Batching,
     engine: Engine<Client, Source>,
@@ -263,6 +267,7 @@ impl<Source: ContentSource> Worker<Source> {
             let own_count = usize::from(self.handle.is_accepting());
             self.engine.is_edge_accepting = self.handle.accepting_count.load(Relaxed) > own_count;
             self.engine.is_edge_revoked = self.handle.is_edge_revoked.load(Relaxed);
+            self.engine.used_connection_fraction = self.limits.get_used_fraction();
             self.engine.has_affinity = self.handle.has_affinity.load(Relaxed);
             while let Some(link_index) = self.engine.handle_timeouts(now) {
                 self.close_link(link_index, ErrorKind::TimedOut.into(), now);

@@ -5,6 +5,7 @@ mod deferral;
 mod evacuation;
 mod opening;
 mod output;
+mod reclaiming;
 mod takeover;
 mod timeouts;
 
@@ -69,6 +70,8 @@ pub struct Engine<Socket, Source: ContentSource> {
     pub is_edge_revoked: bool,
     /// The fleet is so large that this worker may send all of its connections to one origin.
     pub has_affinity: bool,
+    /// The used part of `relay.max_connections`. The caller keeps it up to date.
+    pub used_connection_fraction: f64,
 }
 
 impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
@@ -96,6 +99,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             is_edge_accepting: false,
             is_edge_revoked: false,
             has_affinity: false,
+            used_connection_fraction: 0.0,
         }
     }
 

@@ -92,6 +92,7 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         if is_periodic_sweep {
             self.balance_downloads(now);
             self.drain_connections();
+            self.reclaim_idle_connections(now);
             self.release_descriptors(now);
         }
         self.links.iter().find_map(|(link_index, link)| {
