@@ -27,7 +27,7 @@ def fetch_package(cluster, path, content):
     return "ok" if body == content else status
 
 
-@pytest.mark.bug("H627", xfail=True)
+@pytest.mark.bug("H627")
 def test_origin_without_file_descriptors_cuts_downloads():
     with Cluster(origin_count=3, origin_settings=["concentrate_load=true"]) as cluster:
         files = {f"/package-{index}": create_content(index, 12 * MIB) for index in range(ATTEMPT_COUNT)}
@@ -49,3 +49,4 @@ def test_origin_without_file_descriptors_cuts_downloads():
         print("outcomes:", dict(outcomes))
         # A 503 is a proper refusal.
         assert set(outcomes) <= {"ok", 503}, outcomes
+        assert outcomes["ok"] >= ATTEMPT_COUNT // 2, f"the edge has not left the origin: {outcomes}"

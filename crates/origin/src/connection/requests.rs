@@ -537,6 +537,9 @@ impl Established {
             };
             let needs_failing_bucket = store.get_source_role() == SourceRole::FailingPrimary
                 && !store.is_range_cached(blob, range.clone());
+            if is_unknown && !store.can_open_files() {
+                return Err(Refusal::BlobUnavailable.into());
+            }
             // A majority of the origins confirms a publish, so this one may not have its blobs yet.
             if is_unknown || bucket_read.is_some() || needs_failing_bucket {
                 if let Some(read) = bucket_read {

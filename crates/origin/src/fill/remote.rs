@@ -1,4 +1,4 @@
-//! Continues the fill of a missing, corrupt or stalled copy with remote content. The edge may reach no other
+//! Continues the fill of a copy that cannot be read with remote content. The edge may reach no other
 //! origin, and this one may never have room for the blob.
 
 use std::sync::Arc;
@@ -26,10 +26,8 @@ pub(super) fn continue_remotely(
         state,
         move |(mut chunks, sent_length, mut read_segment)| async move {
             let mut result = chunks.try_next().await;
-            if matches!(
-                result,
-                Err(ReadError::Missing(_) | ReadError::Corrupt(_) | ReadError::Stalled)
-            ) && let Some(read_segment) = read_segment.take()
+            if result.is_err()
+                && let Some(read_segment) = read_segment.take()
                 && let Some(fetched) = read_segment.await
             {
                 let mut encoded = Vec::from(fetched.get_proof().encode(&layout.unit.range()));

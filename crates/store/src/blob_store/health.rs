@@ -49,6 +49,15 @@ impl BlobStore {
         Ok(())
     }
 
+    /// Returns false while the process or the system is at its limit of open files. Does not block.
+    pub fn can_open_files(&self) -> bool {
+        let result = rustix::fs::open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        !matches!(
+            result,
+            Err(rustix::io::Errno::MFILE | rustix::io::Errno::NFILE)
+        )
+    }
+
     /// Tells whether the store's directory has been deleted, moved or unmounted since it was opened.
     pub fn is_detached(&self) -> bool {
         let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());

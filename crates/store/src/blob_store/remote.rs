@@ -1,4 +1,4 @@
-//! Reads that continue at the store's [`RemoteSource`] where the local copy is missing, corrupt or slow.
+//! Reads that continue at the store's [`RemoteSource`] where the local copy is missing, corrupt, unreadable or slow.
 
 use std::ops::Range;
 
@@ -44,8 +44,11 @@ impl BlobStore {
 
     /// Returns the reader with which to repeat a local read that gave `result`, if any. Does not block.
     pub fn get_fallback_reader<T>(&self, result: &Result<T, ReadError>) -> Option<&RemoteReader> {
-        let is_damaged = matches!(result, Err(ReadError::Missing(_) | ReadError::Corrupt(_)));
-        self.get_remote_reader().filter(|_| is_damaged)
+        let has_failed = matches!(
+            result,
+            Err(ReadError::Missing(_) | ReadError::Corrupt(_) | ReadError::Io(_))
+        );
+        self.get_remote_reader().filter(|_| has_failed)
     }
 
     /// See [`RemoteReader::is_disk_stalled`]. Does not block.

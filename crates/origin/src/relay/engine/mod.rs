@@ -108,6 +108,8 @@ pub struct Engine {
     is_fleet_large: bool,
     date_seconds: u64,
     has_quorum: bool,
+    /// As of the last tick.
+    can_open_files: bool,
     /// The connection of the last frame, and how often that has changed.
     last_input: (LinkIndex, ConnectionId),
     input_count: u32,
@@ -181,6 +183,7 @@ impl Engine {
             is_fleet_large: false,
             date_seconds: 0,
             has_quorum: true,
+            can_open_files: true,
             last_input: (0, LINK_ID),
             input_count: 0,
             load: OriginLoad::default(),
@@ -479,7 +482,7 @@ impl Engine {
     }
 
     fn send_status(&mut self, index: LinkIndex) {
-        let accepting = self.has_quorum && !self.environment.is_draining;
+        let accepting = self.has_quorum && self.can_open_files && !self.environment.is_draining;
         self.links[index].announce_load(self.load, &self.environment.handle);
         self.links[index].announce_host_expiry(&self.environment.certificates);
         let peer = &mut self.links[index].peer;
@@ -631,6 +634,13 @@ impl Engine {
         self.tick_at = now + TICK_INTERVAL - Duration::from_nanos(phase as u64);
         if self.try_skip_tick(now) {
             return Vec::new();
+        }
+        let can_open_files = self.environment.store.can_open_files();
+        if mem::replace(&mut self.can_open_files, can_open_files) != can_open_files {
+            if !can_open_files {
+                tracing::warn!("the limit of open files is reached, so edges prefer other origins");
+            }
+            self.broadcast_status();
         }
         self.measure_demand(now);
         self.environment.scarcity = self.admission.get_scarcity();
