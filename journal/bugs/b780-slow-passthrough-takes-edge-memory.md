@@ -1,8 +1,10 @@
-# B780: a slow `passthrough` download takes 0.8 MiB or more at its edge (open)
+# B780: a slow `passthrough` download took 0.8 MiB or more at its edge
 
 - **Found by:** the check of [X617](x617-queued-fills-keep-segments.md)'s fix in each mode.
-- **Symptom:** 1,000 paused downloads add 800 MiB to an edge, outside `cache.memory_size`. The target for a slow download is 48 KiB.
-- **Cause:** the edge buffers whatever the origin's window allows (`connection/body.rs`). That window is at least 512 KiB, and grows to 4 MiB with the bytes
-  that the client has read, not with its rate. Only the passthrough budgets bound the total.
-- **Untried:** a window of about a second at the client's recent rate. The edge must then send credits sooner, or a distant client's first second gets slower.
-- **Test:** `B780 --manual`, expected to fail.
+- **Symptom:** 1,000 paused downloads added 800 MiB to an edge, outside `cache.memory_size`.
+- **Cause:** the edge buffers whatever the origin's window allows (`connection/body.rs`). That was 512 KiB to 4 MiB for each body, and charged to nobody.
+- **Fix:** 128 KiB are free, which is the least for which an edge sends a credit at once. The rest is charged to the client's prefix and edge in a budget of 32 MiB, until it is drained.
+  That alone left the edge at 487 MiB, because its buffers doubled. They now grow by a quarter, and it peaks at 347 MiB, from 47.
+- **Rejected:** a window of a second at the client's rate. A download that stalls after a fast start would keep 4 MiB.
+- **Cost:** while about 80 or more slow downloads hold the budget, another advances by 128 to 192 KiB in each round trip between its edge and its origin.
+- **Test:** `scripts/test-regressions B780`.

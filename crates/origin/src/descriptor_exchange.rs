@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -12,9 +13,10 @@ use splitkey_link::{
     rpc::{Client, Limits, Route, Routes, Rpc},
     spawn_periodic, spawn_supervised, wait_for_tick,
 };
+use splitkey_replication::Uplink;
 use splitkey_tagging::{DescriptorSender, DescriptorTable, Update, UpdateReply};
 use tokio::{
-    sync::watch,
+    sync::{mpsc, watch},
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -54,6 +56,7 @@ pub(crate) struct DescriptorExchange {
     pub credentials: Credentials,
     /// This origin's.
     pub endpoint: Endpoint,
+    pub uplink: Arc<dyn Uplink>,
 }
 
 impl DescriptorExchange {
@@ -121,10 +124,15 @@ impl DescriptorExchange {
     /// starts this task anew, but the old process may still have the port then.
     async fn serve_peer(self, peer: Endpoint, views: watch::Receiver<ClusterView>) {
         let (client, mut sender) = (Client::new(self.credentials), self.table.create_sender());
+        let (length_sender, lengths) = mpsc::unbounded_channel();
+        let _charging = AbortOnDropHandle::new(tokio::spawn(charge_uplink(self.uplink, lengths)));
         let mut connected_at = Instant::now();
         loop {
             if !send_updates(&mut sender, &client, &peer).await {
                 connected_at = Instant::now();
+            }
+            if let length @ 1.. = sender.take_sent_length() {
+                let _ = length_sender.send(length);
             }
             let peer_count = views.borrow().members.len().saturating_sub(1).max(1) as u32;
             let interval = UPDATE_INTERVAL_PER_PEER * peer_count;
@@ -146,6 +154,19 @@ impl DescriptorExchange {
                 sender.check_delivered_descriptors();
             }
             sleep(MIN_UPDATE_INTERVAL).await;
+        }
+    }
+}
+
+/// Takes the bytes of sent descriptors from the uplink cap, in turn with fill. An update that waited for
+/// that could be too late for a takeover.
+async fn charge_uplink(uplink: Arc<dyn Uplink>, mut receiver: mpsc::UnboundedReceiver<usize>) {
+    let mut lengths = Vec::new();
+    while receiver.recv_many(&mut lengths, usize::MAX).await > 0 {
+        let mut remaining_length: usize = lengths.drain(..).sum();
+        while let length @ 1.. = remaining_length.min(uplink.get_max_length()) {
+            uplink.acquire_bytes(length, true).await;
+            remaining_length -= length;
         }
     }
 }

@@ -118,7 +118,9 @@ impl OriginNode {
             config.publishing.min_free_space,
         )?;
         let tagging = Tagging::start(&config.tagging, store.clone(), config.workers.get())?;
+        let admission = Admission::new(&config.admission);
         let descriptor_exchange = DescriptorExchange {
+            uplink: admission.create_peer_uplink(),
             table: tagging.get_descriptors().clone(),
             credentials: credentials.clone(),
             endpoint: endpoint.clone(),
@@ -149,7 +151,6 @@ impl OriginNode {
             bucket,
             catalog.clone(),
         );
-        let admission = Admission::new(&config.admission);
         replicator.set_uplink(admission.create_peer_uplink());
         let token_signer = Arc::new(TokenSigner::generate());
         let fleet = Fleet::start(

@@ -270,7 +270,7 @@ impl TagHandle {
 
     /// Consumes the stream's tagger into a descriptor whose record 0 is the next that the stream
     /// emits. Returns `None`, and changes nothing, unless the unemitted output has content of exactly
-    /// one blob and ends with close_notify, and the edge's share of the table has room.
+    /// one blob and ends with close_notify, and the client's share of the table has room.
     pub fn seal_stream(
         &mut self,
         id: StreamId,
@@ -278,13 +278,12 @@ impl TagHandle {
         now: Instant,
     ) -> Option<DescriptorUse> {
         let table = self.tagging.get_descriptors();
-        let stream =
-            find_stream(&mut self.links, id).filter(|_| table.has_room(&summary.edge_name))?;
+        let stream = find_stream(&mut self.links, id).filter(|_| table.has_room(&summary))?;
         Some(table.add_descriptor(stream.seal(summary)?, now))
     }
 
     /// Copies the next `length` bytes that the stream emits into an open descriptor. Returns `None` unless
-    /// they are whole outputs with content of exactly one blob, and the edge's share of the table has room.
+    /// they are whole outputs with content of exactly one blob, and the client's share of the table has room.
     pub fn share_output(
         &mut self,
         id: StreamId,
@@ -293,8 +292,7 @@ impl TagHandle {
         now: Instant,
     ) -> Option<DescriptorUse> {
         let table = self.tagging.get_descriptors();
-        let stream =
-            find_stream(&mut self.links, id).filter(|_| table.has_room(&summary.edge_name))?;
+        let stream = find_stream(&mut self.links, id).filter(|_| table.has_room(&summary))?;
         Some(table.add_descriptor(stream.share(summary, length)?, now))
     }
 

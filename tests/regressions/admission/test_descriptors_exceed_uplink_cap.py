@@ -29,7 +29,7 @@ def read_sent_bytes(cluster):
     return {(names[int(pid)], *key.split()): int(count) for key, pid, count in matches if int(pid) in names}
 
 
-@pytest.mark.bug("X615", xfail=True)
+@pytest.mark.bug("X615")
 def test_descriptors_exceed_uplink_cap():
     settings = ("concentrate_load=true", f"admission.uplink_megabits_per_second={CAP_MEGABITS}")
     with Cluster(origin_count=5, origin_settings=settings) as cluster:

@@ -8,10 +8,12 @@ in docs/caching.md. --control has 10 clients.
 import asyncio
 import hashlib
 import os
+import re
 import resource
 import socket
 import ssl
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -66,18 +68,21 @@ async def download_file(index, port, tls_context):
     return digest.digest()
 
 
-@pytest.mark.bug("X617", "split")
-@pytest.mark.bug("X617", "digest")
-@pytest.mark.bug("B780", "passthrough", xfail=True)
-@pytest.mark.manual
-def test_cold_start_exceeds_edge_memory():
+def get_peak_memory_mib(cluster, edge):
+    """Returns the kernel's high-water mark of the resident memory, without the mapped files, which it can evict."""
+    status = Path(f"/proc/{cluster.list_pids(edge)[0]}/status").read_text()
+    peak_kib, file_kib = (int(re.search(rf"{name}:\s+(\d+)", status)[1]) for name in ["VmHWM", "RssFile"])
+    return (peak_kib - file_kib) // KIB
+
+
+def check_cold_start(blob_count):
     resource.setrlimit(resource.RLIMIT_NOFILE, (4096, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
     edge_settings = [f"cache.memory_size={MEMORY_SIZE_MIB}MiB", "cache.disk_size=4GiB"]
     with Cluster(origin_settings=ORIGIN_SETTINGS, edge_settings=edge_settings) as cluster:
         edge, expected_digests, suffix = cluster.edges[0], [], os.urandom(FILE_SIZE - 4)
         for start in range(0, CLIENT_COUNT, 100):
             indexes = range(start, min(start + 100, CLIENT_COUNT))
-            files = {str(index): index.to_bytes(4) + suffix for index in indexes}
+            files = {str(index): (index % blob_count).to_bytes(4) + suffix for index in indexes}
             expected_digests += [hashlib.sha256(content).digest() for content in files.values()]
             cluster.publish_files(files)
         ports, tls_context = [edge["port"]], cluster.tls_context
@@ -96,8 +101,23 @@ def test_cold_start_exceeds_edge_memory():
             return downloads.result()
 
         digests = asyncio.run(run_clients())
+        samples.append(get_peak_memory_mib(cluster, edge))
         print(cluster.get_metrics(cluster.origins[0], "connections_total|responses_total"))
     print(f"anonymous memory of the edge in MiB: at most {max(samples)}; {samples[::10]}")
     assert digests == expected_digests
     overhead_mib = FILL_BUDGET_MIB + WRITE_QUEUE_MIB + BASE_MIB + CLIENT_COUNT * CONNECTION_KIB // KIB
     assert max(samples) <= MEMORY_SIZE_MIB + overhead_mib
+
+
+@pytest.mark.bug("X617", "split")
+@pytest.mark.bug("X617", "digest")
+@pytest.mark.bug("B780", "passthrough")
+@pytest.mark.manual
+def test_cold_start_exceeds_edge_memory():
+    check_cold_start(CLIENT_COUNT)
+
+
+@pytest.mark.bug("B780", "passthrough")
+def test_slow_passthrough_takes_edge_memory():
+    """An edge caches no passthrough content, so a few distinct blobs show the same with less disk space."""
+    check_cold_start(10)

@@ -26,7 +26,7 @@ def count_connections(cluster):
     return [cluster.sum_metrics(origin, "origin_(open_)?connections$") for origin in cluster.origins]
 
 
-@pytest.mark.bug("X616", xfail=True)
+@pytest.mark.bug("X616")
 def test_one_client_takes_all_descriptors():
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Cluster(origin_count=3, origin_settings=ORIGIN_SETTINGS, edge_settings=EDGE_SETTINGS) as cluster:

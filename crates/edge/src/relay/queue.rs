@@ -143,6 +143,12 @@ impl<Source: ContentSource> SendQueue<Source> {
     }
 
     pub fn push_raw(&mut self, bytes: &[u8]) {
+        // `BytesMut` would grow to up to four times a passthrough body's window.
+        if !self.data.is_empty() && !self.data.try_reclaim(bytes.len()) {
+            let mut data = BytesMut::with_capacity(self.data.len() * 5 / 4 + bytes.len());
+            data.extend_from_slice(&self.data);
+            self.data = data;
+        }
         self.data.extend_from_slice(bytes);
         self.pushed_length += bytes.len() as u64;
         self.is_range_complete = false;

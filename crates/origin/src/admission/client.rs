@@ -43,6 +43,10 @@ const CONNECTION_COSTS: [(Resource, Charge, Refusal); 3] = [
 /// edge's share to the others.
 pub(super) const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
 
+/// A prefix must leave some of its edge's share to lighter ones: the edge's usage counts again, up to this
+/// multiple of the prefix's part of it. Flooding prefixes then leave 1/11 of what each uses.
+const PREFIX_HEADROOM_FACTOR: f64 = 1.5;
+
 /// An edge can state any address. So a prefix's largest usage through one edge counts at each other edge
 /// only up to this multiple of its usage there, and no edge can exclude a prefix at the others.
 const MAX_CLAIM_FACTOR: f64 = 64.0;
@@ -96,8 +100,10 @@ impl Ledger<'_> {
     pub fn get_available(&self, resource: Resource) -> f64 {
         let budget = &self.budgets[resource];
         let edge_usage = budget.get_usage(&self.edge[resource as usize]);
+        let client_usage = budget.get_usage(&self.client[resource as usize]);
+        let headroom = edge_usage.min(PREFIX_HEADROOM_FACTOR * client_usage);
         let for_client = budget.get_available(self.get_prefix_usage(resource), SHARE_FACTOR);
-        for_client.min(budget.get_available(edge_usage, EDGE_SHARE_FACTOR))
+        for_client.min(budget.get_available(edge_usage + headroom, EDGE_SHARE_FACTOR))
     }
 
     /// Returns the usage through all edges that counts against the client's prefix at this edge.
@@ -269,7 +275,7 @@ impl ClientShare {
         reservation
     }
 
-    /// Returns an empty reservation of `resource`, which must be `Memory` or `UnreadResponses`.
+    /// Returns an empty reservation of `resource`, which must be held in bytes.
     pub fn create_reservation(&self, resource: Resource) -> Reservation {
         Reservation {
             client: self.clone(),
@@ -367,6 +373,26 @@ mod tests {
         // 8/9 of the budget, then the rest of the edge's 16/17, then a ninth of what remains: the
         // prefix gets no second share, but edge "a" cannot exclude it either.
         assert_eq!(permits.each_ref().map(Vec::len), [1360, 0, 80, 10]);
+    }
+
+    #[test]
+    fn flooding_prefixes_leave_room_for_a_new_prefix_at_their_edge() {
+        for flooding_count in [1, 2, 3, 4, 10, 50] {
+            let admission = Admission::new(&AdmissionConfig {
+                max_connections: 1000,
+                uplink_megabits_per_second: 0,
+                ..AdmissionConfig::default()
+            });
+            let edge = admission.get_edge_share("edge");
+            let open_connection = |index: u32| {
+                let client = edge.get_client_share(Ipv4Addr::from_bits(index << 8).into());
+                client.admit_connection(Instant::now()).ok()
+            };
+            let flood = (0..2000).filter_map(|index| open_connection(index % flooding_count));
+            let permits = Vec::from_iter(flood);
+            assert!(permits.len() >= 888, "{flooding_count}: {}", permits.len());
+            assert!(open_connection(1000).is_some(), "{flooding_count}");
+        }
     }
 
     #[test]

@@ -137,6 +137,10 @@ pub(crate) enum Resource {
     ColdContent,
     CatalogReads,
     BucketReads,
+    /// The bytes of multipart descriptors that go to the other origins. Running out of it delays such descriptors.
+    DescriptorCopies,
+    /// The passthrough content that edges buffer. Running out of it shortens windows, and refuses nothing.
+    BodyWindows,
     Passthrough,
 }
 
@@ -224,6 +228,8 @@ impl Admission {
             Budget::new(uplink_rate * COLD_CONTENT_SECONDS, 0.0),
             Budget::new(catalog_reads::MAX_CATALOG_READ_COUNT, 0.0),
             Budget::new(bucket_rate * bucket_reads::BURST_SECONDS, bucket_rate),
+            peer_uplink::create_descriptor_budget(uplink_rate),
+            Budget::new(passthrough::WINDOW_CAPACITY, 0.0),
             Budget::new(
                 config.passthrough_burst.0 as f64,
                 config.passthrough_base_rate.0 as f64,

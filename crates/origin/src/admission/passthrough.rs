@@ -7,6 +7,10 @@ use std::time::{Duration, Instant};
 
 use super::{ClientShare, Refusal, Resource::Passthrough, budget::Charge, client::Ledger};
 
+/// The capacity of [`super::Resource::BodyWindows`]. It sustains the default rate of bodies over a round
+/// trip of 200 ms.
+pub(super) const WINDOW_CAPACITY: f64 = (32 << 20) as f64;
+
 /// A body starts with a reservation of this length, or of `1 / INITIAL_DIVISOR` of its own if that
 /// is more. The divisor bounds what the bodies in progress still need, as a multiple of the budget.
 const MIN_RESERVATION: u64 = 1 << 20;
@@ -221,12 +225,12 @@ mod tests {
     fn prefix_gets_as_much_beside_a_flooding_prefix_as_alone() {
         let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
         let now = Instant::now();
-        let counts = [1, 2, 3].map(|index| {
+        let counts = [1, 2, 3, 4].map(|index| {
             let client = edge.get_client_share([10, 0, index, 1].into());
             download_until_refused(&client, 16 << 20, now)
         });
-        // 4/9 of 6 GiB twice, and then the rest of the edge's 16/17.
-        assert_eq!(counts, [170, 170, 21]);
+        // 4/9 of 6 GiB twice, and then 11/12 of the rest of the edge's 16/17.
+        assert_eq!(counts, [170, 170, 19, 2]);
     }
 
     #[test]

@@ -14,6 +14,7 @@ use super::{
     Context, Established, Transition, abort,
     established::Phase,
     transport::{Alert, Transport},
+    unread::FREE_BODY_WINDOW,
 };
 use crate::{
     admission::{BodyPermit, MIN_GRANT_LENGTH, Refusal},
@@ -86,6 +87,8 @@ impl Splices {
 pub(super) struct OriginBody {
     source: Source,
     is_loading: bool,
+    /// False while the client's share has no room for a window beyond [`FREE_BODY_WINDOW`].
+    has_window_reservation: bool,
     permit: Option<BodyPermit>,
     /// One for each rule that limits the rate. [`Source::Splices`] requires one.
     pub pacers: Box<[Allowance]>,
@@ -123,6 +126,7 @@ impl OriginBody {
         Self {
             source,
             is_loading: false,
+            has_window_reservation: true,
             permit,
             pacers: Box::default(),
             is_waiting_for_budget: false,
@@ -131,7 +135,10 @@ impl OriginBody {
     }
 
     pub fn is_ready(&self, transport: &Transport) -> bool {
-        let window = (transport.get_drained_length() / 2).clamp(MIN_WINDOW, MAX_WINDOW);
+        let window = match self.has_window_reservation {
+            true => (transport.get_drained_length() / 2).clamp(MIN_WINDOW, MAX_WINDOW),
+            false => FREE_BODY_WINDOW,
+        };
         !self.is_loading && !self.is_waiting_for_budget && transport.get_undrained_length() < window
     }
 
@@ -211,8 +218,14 @@ impl Established {
         let slice_length = (context.peer.share.get_max_fill_length() as u64)
             .clamp(MIN_GRANT_LENGTH as u64, MAX_SLICE_LENGTH);
         let (mut length, mut spliced_length) = (0, 0);
-        if allowance == 0 {
-            body.is_waiting_for_budget = true;
+        body.has_window_reservation = !matches!(body.source, Source::Blob { .. })
+            || self.unread.try_reserve_body(
+                &self.client,
+                self.transport.get_queued_length(),
+                self.transport.get_drained_length(),
+            );
+        if allowance == 0 || !body.has_window_reservation {
+            body.is_waiting_for_budget = allowance == 0;
         } else if let Source::Splices(splices) = &mut body.source {
             spliced_length = splices.queue_slice(allowance, &mut self.transport, context);
         } else if let Some(slice) = body.take_slice(

@@ -75,6 +75,8 @@ pub(super) struct OpenResponse {
     /// `u64::MAX` until the whole body is queued.
     pub end: u64,
     body_length: u64,
+    /// What the parts of a multipart body add to its descriptor.
+    pub multipart_length: u64,
     pub started_at: Instant,
     /// Its open descriptor, until that expires.
     pub descriptor: Option<Box<DescriptorUse>>,
@@ -259,6 +261,7 @@ impl Established {
             body_start: 0,
             end: u64::MAX,
             body_length,
+            multipart_length: super::sealing::estimate_multipart_length(&response.body),
             started_at: context.now,
             descriptor: None,
             is_shared: false,

@@ -6,10 +6,13 @@
 use std::time::Duration;
 
 use splitkey_http::{Body, Capabilities, Request};
-use splitkey_link::frame::OriginFrame;
+use splitkey_link::{digest::Part, frame::OriginFrame};
 use splitkey_tagging::{DescriptorUse, INLINE_LIMIT};
 
-use super::{Context, Established, Transition, abort, established::Phase, transport::Alert};
+use super::{
+    Context, Established, Transition, abort, established::Phase, outcomes::OpenResponse,
+    transport::Alert,
+};
 use crate::metrics::SentKind;
 
 /// A response that is tagged within this time costs the other origins nothing.
@@ -93,6 +96,7 @@ impl Established {
             return None;
         }
         let summary = response.to_summary(self.client_address, context);
+        let copied_length = count_copied_bytes(response, context);
         if is_idle {
             self.start_closing(Alert::CloseNotify, context);
         }
@@ -100,9 +104,9 @@ impl Established {
             &mut context.environment.handle,
             self.transport.get_stream()?,
         );
-        let descriptor =
-            self.descriptor
-                .insert(handle.seal_stream(stream, summary, context.now)?);
+        let seal_stream = || handle.seal_stream(stream, summary, context.now);
+        let descriptor = (self.client).admit_descriptor(copied_length, context.now, seal_stream)?;
+        let descriptor = self.descriptor.insert(descriptor);
         let frame = create_frame(descriptor);
         (context.peer.output).push(SentKind::Control, self.transport.output.id, frame);
         Some(())
@@ -120,16 +124,36 @@ impl Established {
                     && context.peer.accepts_open_descriptors
             })?;
         let summary = response.to_summary(self.client_address, context);
-        let descriptor = context.environment.handle.share_output(
-            self.transport.get_stream()?,
-            summary,
-            response.end - emitted_length,
-            context.now,
-        )?;
+        let copied_length = count_copied_bytes(response, context);
+        let (stream, length) = (self.transport.get_stream()?, response.end - emitted_length);
+        let descriptor = (self.client).admit_descriptor(copied_length, context.now, || {
+            (context.environment.handle).share_output(stream, summary, length, context.now)
+        })?;
         let frame = create_frame(&descriptor);
         (context.peer.output).push(SentKind::Control, self.transport.output.id, frame);
         (response.descriptor, response.is_shared) = (Some(Box::new(descriptor)), true);
         Some(())
+    }
+}
+
+/// Returns about the bytes by which the descriptor of `body` exceeds that of a single range.
+pub(super) fn estimate_multipart_length(body: &Body) -> u64 {
+    const RANGE_LENGTH: u64 = 16;
+    let Body::Blob(_, parts) = body else {
+        return 0;
+    };
+    let lengths = parts.iter().map(|part| match part {
+        Part::Text { text } => text.len() as u64 + RANGE_LENGTH,
+        Part::Range { .. } => 0,
+    });
+    lengths.sum()
+}
+
+/// Returns what the parts of `response` would make this origin send to all others.
+fn count_copied_bytes(response: &OpenResponse, context: &Context) -> u64 {
+    match response.multipart_length {
+        0 => 0,
+        length => length * context.environment.handle.get_descriptors().count_senders() as u64,
     }
 }
 

@@ -21,12 +21,18 @@ const DRAINED_BYTES_PER_UNREAD_BYTE: u64 = 8;
 /// Consecutive responses share a queue entry up to this cost.
 const MAX_ENTRY_COST: u64 = 8 << 10;
 
+/// The undrained passthrough content that a connection may have without a reservation. An edge sends no
+/// credit for less before its next sweep.
+pub(super) const FREE_BODY_WINDOW: u64 = 128 << 10;
+
 pub(super) struct UnreadResponses {
     /// The output length at which each group of responses ends, and its cost.
     entries: VecDeque<(u64, u64)>,
     cost: u64,
     memory: Reservation,
     unread_memory: Reservation,
+    /// The output length at which the passthrough content ends, and what it holds beyond [`FREE_BODY_WINDOW`].
+    body_window: Option<Box<(u64, Reservation)>>,
     /// The client's share is used up, so its next response waits for a credit.
     is_waiting: bool,
 }
@@ -56,7 +62,25 @@ impl UnreadResponses {
             cost: 0,
             memory: client.create_reservation(Resource::Memory),
             unread_memory: client.create_reservation(Resource::UnreadResponses),
+            body_window: None,
             is_waiting: false,
+        }
+    }
+
+    /// Returns whether `client` has room for its undrained passthrough content, which ends at the output
+    /// length `end`.
+    pub fn try_reserve_body(
+        &mut self,
+        client: &ClientShare,
+        end: u64,
+        drained_length: u64,
+    ) -> bool {
+        let size = (end - drained_length).saturating_sub(FREE_BODY_WINDOW);
+        size == 0 || {
+            let create_window = || Box::new((0, client.create_reservation(Resource::BodyWindows)));
+            let window = self.body_window.get_or_insert_with(create_window);
+            window.0 = end;
+            window.1.try_resize(size)
         }
     }
 
@@ -99,5 +123,9 @@ impl UnreadResponses {
             self.is_waiting = false;
         }
         self.try_reserve(0, drained_length);
+        self.body_window.take_if(|window| {
+            let size = window.0.saturating_sub(drained_length + FREE_BODY_WINDOW);
+            window.1.try_resize(size) && size == 0
+        });
     }
 }

@@ -7,6 +7,7 @@
 //! A *final* descriptor ends with close_notify. An *open* one ends with its response, and its home alone
 //! uses the later sequence numbers, so a holder can send nothing after it (journal/pipeline-takeover.md).
 
+mod memory;
 mod sharing;
 mod table;
 
@@ -253,6 +254,10 @@ mod tests {
         .unwrap()
     }
 
+    fn has_room(table: &DescriptorTable, edge_name: &str) -> bool {
+        table.has_room(&create_descriptor(edge_name, 0).summary)
+    }
+
     #[test]
     fn holder_declines_an_unknown_layout_version_and_a_layout_of_another_length() {
         let encode = || create_descriptor("edge", 5).encode();
@@ -277,15 +282,15 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let table = DescriptorTable::new(BlobStore::open(directory.path()).unwrap());
         let mut descriptors = Vec::new();
-        while table.has_room("flood") {
+        while has_room(&table, "flood") {
             descriptors
                 .push(table.add_descriptor(create_descriptor("flood", 32 << 20), Instant::now()));
         }
-        assert!(descriptors.len() == 7 && table.has_room("honest"));
+        assert!(descriptors.len() == 7 && has_room(&table, "honest"));
         descriptors
             .into_iter()
             .for_each(DescriptorUse::end_download);
-        assert!(table.has_room("flood") && table.list_pinned_blobs().is_empty());
+        assert!(has_room(&table, "flood") && table.list_pinned_blobs().is_empty());
     }
 
     #[test]
@@ -294,7 +299,7 @@ mod tests {
         let table = DescriptorTable::new(BlobStore::open(directory.path()).unwrap());
         let fill_share = |edge_name: &str, literal_length| {
             let mut count = 0;
-            while table.has_room(edge_name) {
+            while has_room(&table, edge_name) {
                 table.add_descriptor(create_descriptor(edge_name, literal_length), Instant::now());
                 count += 1;
             }

@@ -66,6 +66,7 @@ pub struct DescriptorSender {
     sent_ended_ids: Vec<DescriptorId>,
     /// Those that `receiver_id` is known to have had, so it lacks one only after its end.
     delivered_ids: HashSet<DescriptorId>,
+    sent_length: usize,
 }
 
 impl DescriptorTable {
@@ -77,7 +78,13 @@ impl DescriptorTable {
             missing_ids: Vec::new(),
             sent_ended_ids: Vec::new(),
             delivered_ids: HashSet::new(),
+            sent_length: 0,
         }
+    }
+
+    /// Returns the number of processes that get a copy of each new descriptor.
+    pub fn count_senders(&self) -> usize {
+        self.0.state.lock().outboxes.len()
     }
 
     /// Records which descriptors the sender of `update`, a replaced process of this origin, holds.
@@ -189,13 +196,20 @@ impl DescriptorSender {
         }
         drop(state);
         for (id, descriptor, idle_deadline, expires_at) in requested {
+            let encoded = descriptor.encode();
+            self.sent_length += encoded.layout.len() + encoded.secret.len();
             update.offers.push(Offer {
                 id,
                 idle_seconds: count_seconds(idle_deadline),
-                descriptor: Some((descriptor.encode(), count_seconds(expires_at))),
+                descriptor: Some((encoded, count_seconds(expires_at))),
             });
         }
         Some(update)
+    }
+
+    /// Returns the bytes of the descriptors in the updates since the last call.
+    pub fn take_sent_length(&mut self) -> usize {
+        std::mem::take(&mut self.sent_length)
     }
 
     /// `reply` is `None` if the update may not have arrived. Returns true if the next update should

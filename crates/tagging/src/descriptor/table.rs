@@ -13,7 +13,11 @@ use splitkey_link::frame::DescriptorId;
 use splitkey_store::{BlobPin, BlobRef, BlobStore};
 use tokio::sync::Notify;
 
-use super::{Descriptor, sharing::Change};
+use super::{
+    Descriptor, ResponseSummary,
+    memory::{MemoryCharge, TableMemory},
+    sharing::Change,
+};
 
 /// A descriptor that no origin uses is dropped after at most this time.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
@@ -25,13 +29,6 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// of its body at [`MIN_BYTES_PER_SECOND`].
 const MIN_LIFETIME: Duration = Duration::from_hours(1);
 const MIN_BYTES_PER_SECOND: u64 = 4000;
-/// About two million descriptors.
-const MAX_MEMORY: u64 = 1 << 30;
-/// An edge gets another descriptor while it has less than the free memory divided by this.
-const EDGE_SHARE_DIVISOR: u64 = 4;
-/// Each edge may have this much even beyond [`MAX_MEMORY`], which colluding edges can use up. It is
-/// about 4,000 descriptors.
-const MIN_EDGE_MEMORY: u64 = 2 << 20;
 
 pub(super) struct Entry {
     pub descriptor: Arc<Descriptor>,
@@ -44,6 +41,7 @@ pub(super) struct Entry {
     has_ended: bool,
     /// This origin has offered or sent the descriptor to another.
     pub is_offered: bool,
+    charge: MemoryCharge,
 }
 
 struct BlobUsage {
@@ -60,8 +58,7 @@ pub(super) struct TableState {
     /// Wakes the senders whose outbox was empty.
     pub change_signal: Arc<Notify>,
     blobs: FxHashMap<BlobRef, BlobUsage>,
-    memory_by_edge: HashMap<Arc<str>, u64>,
-    memory: u64,
+    memory: TableMemory,
     scanned_at: Option<Instant>,
     /// The downloads that ended since the last scan, and in the interval before it. An offer can
     /// cross the announcement of the end.
@@ -87,10 +84,8 @@ impl TableState {
         store: &BlobStore,
     ) -> &mut Entry {
         self.entries.entry(id).or_insert_with(|| {
-            let memory = descriptor.estimate_memory();
-            self.memory += memory;
-            let edge_name = descriptor.summary.edge_name.clone();
-            *self.memory_by_edge.entry(edge_name).or_default() += memory;
+            let charge =
+                (self.memory).add_charge(&descriptor.summary, descriptor.estimate_memory());
             let create_usage = || BlobUsage {
                 descriptor_count: 0,
                 pin: Some(store.pin(descriptor.blob)),
@@ -108,6 +103,7 @@ impl TableState {
                 total_use_count: 0,
                 has_ended: false,
                 is_offered: false,
+                charge,
             }
         })
     }
@@ -150,12 +146,12 @@ impl TableState {
             .entries
             .get(&id)
             .is_some_and(|entry| entry.use_count == 0);
-        if is_unused && let Some(Entry { descriptor, .. }) = self.entries.remove(&id) {
-            let memory = descriptor.estimate_memory();
-            self.memory -= memory;
-            if let Some(edge_memory) = self.memory_by_edge.get_mut(&descriptor.summary.edge_name) {
-                *edge_memory -= memory;
-            }
+        if is_unused
+            && let Some(Entry {
+                descriptor, charge, ..
+            }) = self.entries.remove(&id)
+        {
+            self.memory.release_charge(&descriptor.summary, charge);
             match self.blobs.get_mut(&descriptor.blob) {
                 Some(usage) if usage.descriptor_count > 1 => usage.descriptor_count -= 1,
                 _ => drop(self.blobs.remove(&descriptor.blob)),
@@ -200,11 +196,8 @@ impl DescriptorTable {
         pins.map(BlobPin::blob).collect()
     }
 
-    pub(crate) fn has_room(&self, edge_name: &str) -> bool {
-        let state = self.0.state.lock();
-        let edge_memory = state.memory_by_edge.get(edge_name).copied().unwrap_or(0);
-        let share = MAX_MEMORY.saturating_sub(state.memory) / EDGE_SHARE_DIVISOR;
-        edge_memory < share.max(MIN_EDGE_MEMORY)
+    pub(crate) fn has_room(&self, summary: &ResponseSummary) -> bool {
+        self.0.state.lock().memory.has_room(summary)
     }
 
     /// Adds a descriptor of which this origin is the home.
