@@ -55,6 +55,7 @@ seen once) and T (faults of the tests).
 - [Clients that edges cannot serve: a fair passthrough budget, overflow and plain HTTP](passthrough-fairness.md)
 - [Goodput under overload](overload.md)
 - [Charging what a request costs](resource-limits.md)
+- [Shared pools, and whom each charges](shared-pools.md)
 - [Moving downloads, and balancing origins by committed demand](balancing.md)
 - [Which origin takes a connection](origin-choice.md)
 - [Concentrating light load on few origins](concentration.md)

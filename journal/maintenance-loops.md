@@ -51,16 +51,28 @@ The loss of the quorum stops every loop that proposes or deletes.
 | Promotion, format upgrade, read groups, leader placement, recovery, checks of quorum and delays | One decision | The next tick decides again |
 | Exchange of history, descriptors and sent blobs; forwarding of heartbeats | A peer | Each has a task or a timeout of its own |
 | Saving of leases, status, evidence and sent blobs | One file | Each file has a task of its own, which repeats the write |
+| Notices of a replacement; copies of clients' balances and charges | A peer | The requests run together, each with a timeout. A notice is repeated; a lost charge is not |
+| Hashing for `Digest` | A blob | Each has a thread of its own, and the next request repeats it |
+| Expiry of saved pins; the roster of edges; the report to a successor | The whole step | The next tick repeats it |
+| Descriptor table, versions of tables, index of blocks, log of takedowns, traffic statistics, draining of slow edges, gauges | None | They use only memory |
 | Renewal of the credential (edges too) | An attempt | It is logged and repeated |
 
 ### An edge
 
 | Loop | Item | If one fails |
 |---|---|---|
-| Polls for takedowns, blocks, revocations and the cluster; heartbeats; distances; links | An origin | Each has a task of its own |
+| Polls for the versions of tables; heartbeats; distances; links | An origin | Each has a task of its own |
+| Fetches of takedowns, blocks, revocations and the servers for plain HTTP | A table at an origin | Each pair has a loop of its own |
 | Erasure of takedowns | A disk, a record | Each disk has a task of its own. A record is repeated every 5 s. A disk that is out of use shows as `lost_cache_disk`, and is erased when it returns. One that is no longer listed is not ([X745](bugs/x745-unlisted-cache-disk.md)) |
 | Disk monitors | A disk | Each has a thread of its own, and opens it again every 2 s |
 | Lease renewals, announcements of space and faults | An origin | The requests run together, each with a timeout |
+
+### A DNS server
+
+| Loop | Item | If one fails |
+|---|---|---|
+| Polls of the fleet, of slow edges and of revocations | An origin | Each has a loop of its own. The three requests of a poll of the fleet run together, each with a timeout |
+| Probes | An edge | Each has a task of its own |
 
 Cases put faults into takedowns, garbage, repacking, orphans and delegation. The other rows are from reading the code, and no case covers the changes to expiry and the audit.
 
