@@ -11,3 +11,6 @@
 ## Still open
 
 `test_starting_origin_tells_status.py` shows the limit as an expected failure. It needs a disk without the revocation.
+
+No fix can pass it. With every other origin down and its disk empty, the origin has only the CA's certificate, and that signed both administrators' certificates in the same way. So it
+must answer both or neither, and `origins list` and `bootstrap` must work in exactly that state. Asking reachable origins for their revocations would narrow the gap only when some are up but too few for a quorum.
