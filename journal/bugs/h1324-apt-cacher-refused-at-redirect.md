@@ -1,0 +1,9 @@
+# H1324: apt-cacher-ng gets 412 at a URL that has become a redirect (open)
+
+- **Found by:** an independent test (a model).
+- **Symptom:** after an archive had moved by `redirect`, every second request for `InRelease` through apt-cacher-ng 3.7.4 got 412. In front of nginx, all succeeded.
+- **Cause:** it revalidates an index with a range of the last byte and `If-Range`. Its fields have wget's order, so it gets `LOSES_OFFSET_AT_REDIRECT`,
+  and `refuse_wget_retry` (crates/http/src/selection/redirect.rs) accepts no validator but `?version=`.
+- **Workaround:** a `client` table for `Apt-Cacher-NG/` with `loses_offset_at_redirect = false`.
+- **Untried remedy:** wget never sends `If-Range`, so a request with it is not wget's retry.
+- **Test:** `H1324`, an expected failure. It sends that program's fields.
