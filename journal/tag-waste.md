@@ -22,7 +22,7 @@ The outage tests need two minutes of reserve at an age of 5 s, so no fixed rule 
 The sums do not depend on the factor in use, so nothing oscillates. Below 1, the factor also limits the ordinary lookahead, which is the waste of fast clients.
 
 One sum for the origin would let one client shorten everybody's reserve. So prefixes are hashed into 256 groups, and a group's aborts take at most a quarter of
-the others' budget. Four prefixes together can still do it, and so can an edge that states false ones: young downloads then have the protection that they have on a saturated origin.
+the others' budget. Until [X612](bugs/x612-aborts-shorten-every-reserve.md) was fixed, four prefixes together could still do it, and an edge still can, with false prefixes in all groups: young downloads then have the protection that they have on a saturated origin.
 The manual first said that four could not. They use the whole budget, so any other abort exceeds it: after ten aborts from each of four prefixes and one from a fifth,
 a download of 1 MB/s had a reserve of 7 and 10 MB at an age of 8 s, against 121 before that abort. With one aborting prefix it had 121 and 128 MB; with three, 14 and 125, of which the first is unexplained (the machine was overloaded).
 

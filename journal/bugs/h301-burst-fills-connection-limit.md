@@ -6,6 +6,7 @@
 - **Rerun:** at commit 57bbffdb, eight origins reached that rate in 4 s, with at most 54,000 connections each and 15 retried requests in 6 million. None came near its limit, so the run does not exercise the fix; it had 198 edges instead of 300, and other machines.
 - **Test:** `H301`; `timeout_falls_as_connections_or_memory_run_out` and `flooding_prefix_or_edge_shortens_only_its_own_timeout`.
 
-## Still open
+## Clients that an early close can fail
 
-Idle connections that name apt, wget or Python are never closed early, and still keep an origin full. `test_idle_apt_connections_fill_limit.py` is an expected failure.
+Idle connections that name apt, wget or Python were never closed early, so they still kept an origin full for 75 s. They now close after 15 s, as in a drain, and only if the origin
+is still 87.5% full without the others. A request that crosses such a close fails, which is rarer than the refusal of every new client. Test: `test_idle_apt_connections_fill_limit.py`.

@@ -21,8 +21,9 @@ The first fix guessed at lost caches from links that ended, and charged every bl
 | H55 | One cold image got cached files refused | Refills |
 
 The second fix took a blob for sent once its last segment was, which a reader of ZIP directories causes (H63, found by a tester, a model). It now checks up to 32 evenly spaced segments.
-Its twin: an aborted download exempted a new blob for a minute. The exemption now needs a response in progress; one that a client keeps open without reading still gives it.
+Its twin: an aborted download exempted a new blob for a minute. The exemption now needs a response in progress.
 
-## Still open
+## Unread responses
 
-A response that is kept open unread still exempts its cold blob from admission. Untried: exempt only what has been delivered. `test_unread_responses_disable_cold_admission.py` is an expected failure.
+A response that was kept open unread still exempted its cold blob. The exemption stands for a fill that the earlier response causes anyway, so it now needs a pending fill of that blob at this origin.
+Renewing it with a response's progress was rejected, since a trickle would do. Test: `test_unread_responses_disable_cold_admission.py`.

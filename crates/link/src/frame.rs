@@ -120,6 +120,24 @@ pub enum EdgeFrame<'a> {
     Timestamp(u64),
 }
 
+/// How long the oldest small and the oldest bulk fill with a waiting reader have been in an edge's queue.
+/// It is sent as a `Credit` for [`LINK_ID`], which release 0.5.0 ignores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FillDelays(pub [Duration; 2]);
+
+impl FillDelays {
+    /// Returns `None` if both delays are under 100 ms.
+    pub fn encode_frame(self) -> Option<EdgeFrame<'static>> {
+        let [small, bulk] = (self.0).map(|delay| delay.as_millis().min(u32::MAX.into()) as u64);
+        let drained = bulk << 32 | small;
+        (small.max(bulk) >= 100).then_some(EdgeFrame::Credit { drained })
+    }
+
+    pub fn decode_credit(drained: u64) -> Self {
+        Self([drained & u64::from(u32::MAX), drained >> 32].map(Duration::from_millis))
+    }
+}
+
 /// When an origin read a `Timestamp` frame, and when it reads the link again. All in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadTime {

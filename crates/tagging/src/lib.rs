@@ -14,6 +14,7 @@ mod descriptor;
 mod executor;
 mod handle;
 mod mailbox;
+mod pacer;
 mod read_queue;
 mod remote;
 mod scheduler;
@@ -225,6 +226,16 @@ impl Tagging {
 
     pub fn get_cache(&self) -> &ChunkCache {
         &self.shared.cache
+    }
+
+    /// Builds outage reserves only while all sweeps yield fewer bytes of tags than `bytes_per_second`.
+    pub fn set_spare_tag_rate(&self, bytes_per_second: f64, now: Instant) {
+        (self.shared).update_scheduler(|scheduler| scheduler.pacer.set_rate(bytes_per_second, now));
+    }
+
+    /// Returns the bytes of all tags that sweeps have yielded, without those for outage reserves.
+    pub fn get_required_tag_length(&self) -> u64 {
+        self.shared.scheduler.lock().pacer.required_length
     }
 
     /// Creates a worker's handle.

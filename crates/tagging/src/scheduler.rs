@@ -13,8 +13,8 @@
 //! a short refill every few seconds, instead of a long one after a long stall. Followers keep their
 //! whole lookahead, because a saturated origin needs sharing most.
 //!
-//! Sweeps for the outage reserve are *optional*: they run only while no other sweep waits, are never
-//! late, and give way to a required sweep when their download runs low. A saturated origin therefore
+//! Sweeps for the outage reserve are *optional*: they run only while no other sweep waits and the uplink has room,
+//! are never late, and give way to a required sweep when their download runs low. A saturated origin therefore
 //! behaves as if it kept no reserve. Each at most doubles its download's tags, so all downloads get the
 //! few seconds that a takeover needs before any gets minutes. The followers of one that refills a short
 //! reserve stop at their own reserve.
@@ -41,6 +41,7 @@ use super::{
     CHUNK_SIZE, GUARANTEED_RATE, Source,
     demand::Demand,
     mailbox::Recipient,
+    pacer::TagPacer,
     task::{BulkTask, TaskMember},
 };
 
@@ -193,6 +194,7 @@ pub(super) struct Scheduler {
     fair_turn_lengths: PerQueue<u64>,
     /// The highest virtual time at which an edge was chosen.
     virtual_times: PerQueue<u64>,
+    pub pacer: TagPacer,
 }
 
 impl Scheduler {
@@ -252,11 +254,13 @@ impl Scheduler {
 
     pub fn set_demand(&mut self, index: usize, demand: Demand, now: Instant) {
         self.entries[index].download.demand = demand;
+        self.pacer.advance_to(now);
         self.start_sweep_if_due(index, now);
     }
 
     pub fn has_work(&self, queue: Queue) -> bool {
-        !self.next_sweeps[queue as usize].is_empty()
+        let mut sweeps = self.next_sweeps[queue as usize].values();
+        sweeps.any(|sweep| !(sweep.is_optional && self.pacer.is_exhausted()))
     }
 
     /// Returns the next task of `queue`. Consecutive tasks of one sweep may run concurrently.
@@ -267,6 +271,7 @@ impl Scheduler {
         now: Instant,
         is_cached: impl Fn(BlobRef, u64) -> bool,
     ) -> Option<BulkTask> {
+        self.pacer.advance_to(now);
         loop {
             let sweep = self.choose_sweep(queue, now)?;
             let Download {
@@ -354,6 +359,10 @@ impl Scheduler {
                 sweep,
             )
         })?;
+        if sweep.is_optional && self.pacer.is_exhausted() {
+            (next_sweeps.keys()).for_each(|&index| self.links[index].update_lateness(now));
+            return None;
+        }
         self.links[link_index].update_lateness(now);
         Some(sweep)
     }
@@ -400,6 +409,11 @@ impl Scheduler {
         let finished_sweep = sweep.filter(|sweep| {
             leader.limit_lookahead(sweep.min_goal, sweep.max_goal, now) <= range.end
         });
+        let tag_length = download.reservation.algorithm().tag_length() as u64;
+        self.pacer.charge_tags(
+            count_records(range.clone()) * tag_length,
+            leader.is_optional,
+        );
         let member = TaskMember {
             recipient: Arc::clone(&download.recipient),
             reservation: download.reservation.split_to(count_records(range.clone())),

@@ -23,6 +23,10 @@ const GROUP_COUNT: usize = 256;
 /// One group's aborts take at most this fraction of another group's budget, so that a flood from a few
 /// prefixes shortens only their own reserves.
 const MAX_GROUP_SHARE: f64 = 0.25;
+/// Every group may waste this fraction of the budget, whatever the others waste.
+const MIN_GROUP_SHARE: f64 = 0.25 / GROUP_COUNT as f64;
+/// The first level that this share provides. Its reserve is complete after 8 s.
+const FIRST_GUARANTEED_LEVEL: usize = 1;
 /// Without an abort, a handle reports its drained bytes at this interval.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -98,7 +102,13 @@ impl WasteLimiter {
             // A group's own waste counts in full. The last level has none, so it always fits.
             let excessive_levels = (lengths.iter().zip(totals))
                 .take_while(|&(own, total)| total + (own - max_share).max(0.0) > budget);
-            level.store(excessive_levels.count() as u8, Relaxed);
+            let own_levels = (lengths[FIRST_GUARANTEED_LEVEL..].iter())
+                .take_while(|&&own| own > MIN_GROUP_SHARE * budget);
+            let guaranteed_level = FIRST_GUARANTEED_LEVEL + own_levels.count();
+            level.store(
+                excessive_levels.count().min(guaranteed_level) as u8,
+                Relaxed,
+            );
         }
     }
 }
@@ -159,7 +169,8 @@ mod tests {
         for (completed_gibibytes, expected_level) in [(1000, 0), (100, 3), (10, 5), (0, 6)] {
             let limiter = WasteLimiter::new(15);
             record_aborts(&limiter, 50, completed_gibibytes << 30, Instant::now());
-            assert_eq!(limiter.get_level(OTHER_GROUP).0, expected_level);
+            assert_eq!(limiter.get_level(ClientGroup(0)).0, expected_level);
+            assert_eq!(limiter.get_level(OTHER_GROUP).0, expected_level.min(1));
         }
     }
 

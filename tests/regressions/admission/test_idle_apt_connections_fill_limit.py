@@ -35,7 +35,7 @@ async def count_served_clients(cluster):
     return len(new_connections)
 
 
-@pytest.mark.bug("H301", xfail=True)
+@pytest.mark.bug("H301")
 def test_idle_apt_connections_fill_limit():
     with DeployedCluster(origin_settings=[f"admission.max_connections={MAX_CONNECTIONS}"]) as cluster:
         assert asyncio.run(count_served_clients(cluster)) == NEW_CLIENT_COUNT

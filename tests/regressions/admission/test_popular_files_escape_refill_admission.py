@@ -12,12 +12,13 @@ import asyncio
 import collections
 import os
 import random
+import signal
 import time
 
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
-from regressions.support.cluster import MIB, Cluster
+from regressions.support.cluster import MIB, Cluster, signal_node
 from regressions.support.http_client import CONNECTION_ERRORS, Connection, fetch_path
 
 FILE_COUNT, FILE_SIZE, REQUESTS_PER_SECOND = 60, 4 * MIB, 40
@@ -49,12 +50,12 @@ async def run_clients(cluster):
         if index == HEALTHY_SECONDS * REQUESTS_PER_SECOND and not IS_CONTROL:
             live_edges = cluster.edges[:1]
             for edge in cluster.edges[1:]:
-                cluster.kill_node(edge)
+                signal_node(cluster, edge, signal.SIGKILL)
         downloads.append(asyncio.create_task(download_file(cluster, random.choice(live_edges), index)))
     return await asyncio.wait_for(asyncio.gather(*downloads), 120)
 
 
-@pytest.mark.bug("H634", xfail=True)
+@pytest.mark.bug("H634")
 def test_popular_files_escape_refill_admission():
     with Cluster(edge_count=3, edge_settings=["cache.memory_size=32MiB", "cache.disk_size=128MiB"]) as cluster:
         origin = cluster.origins[0]

@@ -42,7 +42,7 @@ async def count_refusals(cluster, paths):
     return statuses.count(503)
 
 
-@pytest.mark.bug("H4", xfail=True)
+@pytest.mark.bug("H4")
 def test_unread_responses_disable_cold_admission():
     suffix = create_content(0, 24 * MIB)
     files = {f"/{index}.iso": b"%8d" % index + suffix for index in range(30)}

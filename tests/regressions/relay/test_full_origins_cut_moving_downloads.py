@@ -58,7 +58,7 @@ async def run_scenario(cluster, content):
     return downloads
 
 
-@pytest.mark.bug("H628", xfail=True)
+@pytest.mark.bug("H628")
 def test_full_origins_cut_moving_downloads():
     settings = ["concentrate_load=true", f"admission.max_connections={MAX_CONNECTIONS}"]
     with Cluster(origin_count=3, origin_settings=settings) as cluster:

@@ -76,6 +76,7 @@ struct Connection {
     record_count: u64,
     /// Like `next_sequence`, for the end of the descriptor to which it is attached.
     end_sequence: Option<u64>,
+    is_attached: bool,
     close_reason: Option<CloseReason>,
 }
 
@@ -425,6 +426,7 @@ impl<'a> LyingEdge<'a> {
                     self.add_record(index, ContentType::ApplicationData as u8, plaintext, tag)?;
                 }
             }
+            OriginFrame::Attached => connection.is_attached = true,
             OriginFrame::Close(reason) => connection.close_reason = Some(reason),
             _ => {}
         }
@@ -817,12 +819,20 @@ fn repeated_attaches_are_charged_as_handshakes() -> Result<()> {
         };
         let mut edge = LyingEdge::start_download(site, seed, admission)?;
         let mut accepted_count = 0;
-        while accepted_count < 200 && edge.get_rejection(OWN_LINK, 0)?.is_none() {
+        let try_attach = |edge: &mut LyingEdge| {
+            let rejection = edge.get_rejection(OWN_LINK, 0)?;
+            ensure!(rejection.is_none(), "{rejection:?} would end the download");
+            Ok(edge
+                .connections
+                .last()
+                .is_some_and(|connection| connection.is_attached))
+        };
+        while accepted_count < 200 && try_attach(&mut edge)? {
             accepted_count += 1;
         }
         assert!((5..60).contains(&accepted_count), "{accepted_count}");
         edge.run_step(10 * SECOND)?;
-        assert_eq!(edge.get_rejection(OWN_LINK, 0)?, None);
+        assert!(try_attach(&mut edge)?);
         Ok(())
     })
 }
@@ -842,7 +852,7 @@ fn attaches_are_charged_for_the_parts_of_their_response() -> Result<()> {
             edge.attach(1, OWN_LINK, 0, 1 << 40)?;
         }
         let open_count = (edge.connections[HOME + 1..].iter())
-            .filter(|connection| connection.close_reason.is_none())
+            .filter(|connection| connection.is_attached && connection.close_reason.is_none())
             .count();
         // Each has over 256 KiB of parts.
         assert!((4..16).contains(&open_count), "{open_count}");

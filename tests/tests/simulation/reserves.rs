@@ -70,7 +70,7 @@ fn stalled_and_aborted_downloads_get_only_their_share_of_outage_reserves() -> Re
 }
 
 #[test]
-fn aborts_from_many_prefixes_slow_the_growth_of_later_reserves() -> Result<()> {
+fn aborts_from_many_prefixes_slow_the_growth_of_their_own_later_reserves() -> Result<()> {
     let tagging = TaggingConfig {
         outage_reserve: 3600 * SECOND,
         ..TaggingConfig::default()
@@ -78,8 +78,9 @@ fn aborts_from_many_prefixes_slow_the_growth_of_later_reserves() -> Result<()> {
     let site = Site::create(tagging, &[IMAGE_SIZE])?;
     let mut world = World::start(&site, 0, &[1000])?;
     let mut tagged_lengths = Vec::new();
-    for index in 0..20 {
-        let address = Ipv4Addr::new(198, 18, index, 1);
+    // The last download is the first prefix's second.
+    for index in 0..=20 {
+        let address = Ipv4Addr::new(198, 18, index % 20, 1);
         tagged_lengths.push(start_downloads(&mut world, address, 1)?);
         world.clients[usize::from(index)].close();
         world.run_for(SECOND)?;
@@ -87,7 +88,7 @@ fn aborts_from_many_prefixes_slow_the_growth_of_later_reserves() -> Result<()> {
     // The base budget covers the first aborts.
     ensure!(tagged_lengths[5] > 60 * MIB, "{tagged_lengths:?}");
     ensure!(
-        tagged_lengths[19] < tagged_lengths[5] / 2,
+        tagged_lengths[20] < tagged_lengths[5] / 2 && tagged_lengths[19] > tagged_lengths[5] / 2,
         "{tagged_lengths:?}"
     );
     Ok(())

@@ -1,6 +1,6 @@
 //! Takes each [`Fetch`] through its stages: the disk, the scheduler's queue, the source and the write.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use splitkey_link::fill::{ChunkBuffer, FillUnit, Layout};
@@ -183,8 +183,9 @@ impl Cache {
         drop(state);
         let (hop, size) = (self.get_hop(&fetch), fetch.unit().size());
         let mut scheduler = self.0.scheduler.lock();
-        scheduler.enqueue_fill(hop, priority, Arc::downgrade(&fetch), size);
-        scheduler.purge_queue(|fetch| {
+        let fill = (Arc::downgrade(&fetch), Instant::now());
+        scheduler.enqueue_fill(hop, priority, fill, size);
+        scheduler.purge_queue(|(fetch, _)| {
             (fetch.upgrade()).is_some_and(|fetch| self.retain_if_requested(&fetch))
         });
         drop(scheduler);
@@ -199,8 +200,17 @@ impl Cache {
     }
 
     fn start_fills(&self, hop: Hop) {
-        let start_next_fill = || self.0.scheduler.lock().start_next_fill(hop);
-        while let Some((fetch, size)) = start_next_fill() {
+        let start_next_fill = || {
+            let mut scheduler = self.0.scheduler.lock();
+            let fill = scheduler.start_next_fill(hop);
+            if fill.is_none() {
+                let waiters = scheduler.list_first_waiters();
+                let fills = waiters.map(|((_, is_bulk), (_, queued_at))| (is_bulk, *queued_at));
+                self.0.queue_delays.set_first_fills(fills);
+            }
+            fill
+        };
+        while let Some(((fetch, _), size)) = start_next_fill() {
             let charge = Charge {
                 cache: self.clone(),
                 hop,

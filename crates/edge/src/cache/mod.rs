@@ -12,6 +12,7 @@ mod fetch;
 mod memory;
 mod metrics;
 mod miss;
+mod queue_delay;
 mod read_ahead;
 mod reader;
 mod receive;
@@ -87,7 +88,8 @@ struct Inner {
     /// Is locked after `scheduler`, and before the state of a fetch.
     fetches: Mutex<HashMap<FillUnit, Arc<Fetch>>>,
     /// `fetches` owns each fetch. A queue entry can outlast its fill, and must not keep the content.
-    scheduler: Mutex<Scheduler<miss::Hop, Weak<Fetch>>>,
+    scheduler: Mutex<Scheduler<miss::Hop, (Weak<Fetch>, std::time::Instant)>>,
+    queue_delays: queue_delay::QueueDelays,
     takedowns: takedowns::Takedowns,
     /// Bytes filled as excerpts, by segment ID.
     excerpt_lengths: quick_cache::sync::Cache<u64, u64>,
@@ -116,6 +118,7 @@ impl Cache {
             disks: DiskSet::open(directory.into(), config, is_owned)?,
             fetches: Mutex::default(),
             scheduler: Scheduler::new(source.get_hop_budget()).into(),
+            queue_delays: queue_delay::QueueDelays::new(),
             source,
             takedowns: Default::default(),
             excerpt_lengths: quick_cache::sync::Cache::new(EXCERPT_COUNTER_COUNT),
@@ -128,6 +131,13 @@ impl Cache {
     /// Returns the queue of the fills. Serving [`Self::create_routes`] in it saves hand-offs between threads.
     pub fn get_task_queue(&self) -> TaskQueue {
         self.0.tasks.clone()
+    }
+
+    pub(crate) fn get_fill_delays(
+        &self,
+        now: std::time::Instant,
+    ) -> splitkey_link::frame::FillDelays {
+        self.0.queue_delays.get_delays(now)
     }
 
     /// Creates a reader without allocation or I/O. `range` bounds its fills.

@@ -77,6 +77,16 @@ impl<Hop: Copy + Ord + Hash, Fill> Scheduler<Hop, Fill> {
         Some((fill, size))
     }
 
+    /// Returns the oldest fill of each hop that is queued as [`Priority::Waiter`].
+    pub fn list_first_waiters(&self) -> impl Iterator<Item = (Hop, &Fill)> {
+        let first_entries = std::iter::successors(self.queue.first_key_value(), |(key, _)| {
+            (self.queue.range((key.0, Priority::Prefetch, u64::MAX)..)).next()
+        });
+        first_entries
+            .filter(|(key, _)| key.1 == Priority::Waiter)
+            .map(|(key, (fill, _))| (key.0, fill))
+    }
+
     pub fn release_budget(&mut self, hop: Hop, size: u64) {
         let used_budget = self.used_budgets.remove(&hop).unwrap_or(0) - get_charge(size);
         (self.used_budgets).extend((used_budget > 0).then_some((hop, used_budget)));
@@ -131,6 +141,10 @@ mod tests {
         }
         assert!(scheduler.queue.len() <= MIN_PURGE_LENGTH);
         assert_eq!(start_fills(&mut scheduler, 'b'), [0, 1, 2, 3]);
+        scheduler.enqueue_fill('d', ReadAhead, 8, 1);
+        scheduler.enqueue_fill('e', Waiter, 9, 1);
+        let first_waiters = Vec::from_iter(scheduler.list_first_waiters());
+        assert_eq!(first_waiters, [('b', &4), ('e', &9)]);
         for hop in ['a', 'c'] {
             scheduler.enqueue_fill(hop, Prefetch, 7, 2 * SIZE);
             assert_eq!(start_fills(&mut scheduler, hop), [7]);

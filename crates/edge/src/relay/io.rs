@@ -4,9 +4,11 @@ use std::{
     io,
     ops::Range,
     task::{Context, Poll},
+    time::Instant,
 };
 
 use bytes::Bytes;
+use splitkey_link::frame::FillDelays;
 use splitkey_store::{BlobHash, BlobRef, RendezvousSeed};
 
 use crate::cache::{Cache, Reader};
@@ -41,6 +43,10 @@ pub trait ContentSource {
     /// Learns which edge has received a blob in that way.
     fn record_holder(&self, _hash: BlobHash, _edge: RendezvousSeed) {}
 
+    fn get_fill_delays(&self, _now: Instant) -> FillDelays {
+        FillDelays::default()
+    }
+
     /// Starts loading the beginning of the range, which will be read after other ranges.
     fn prefetch(_reader: &mut Self::Reader) {}
 
@@ -70,6 +76,10 @@ impl ContentSource for Cache {
 
     fn record_holder(&self, hash: BlobHash, edge: RendezvousSeed) {
         Cache::record_holder(self, hash, edge);
+    }
+
+    fn get_fill_delays(&self, now: Instant) -> FillDelays {
+        Cache::get_fill_delays(self, now)
     }
 
     fn prefetch(reader: &mut Reader) {

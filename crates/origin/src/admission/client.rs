@@ -39,6 +39,14 @@ const CONNECTION_COSTS: [(Resource, Charge, Refusal); 3] = [
     ),
 ];
 
+type Costs = &'static [(Resource, Charge, Refusal)];
+const HELD_COSTS: Costs = &[CONNECTION_COSTS[0], CONNECTION_COSTS[1]];
+const MOVED_CONNECTION_COSTS: Costs = &[(
+    Resource::MovedConnections,
+    Charge::Hold(1.0),
+    Refusal::Connections,
+)];
+
 /// An edge may use more than one of its clients may, so that a flooding client leaves some of the
 /// edge's share to the others.
 pub(super) const EDGE_SHARE_FACTOR: f64 = 2.0 * SHARE_FACTOR;
@@ -53,6 +61,8 @@ const MAX_CLAIM_FACTOR: f64 = 64.0;
 
 const TAG_REFUSAL_COST: (Resource, Charge, Refusal) =
     (Resource::TagRefusals, Charge::Spend(1.0), Refusal::TagWork);
+/// A prefix with fewer recent refusals keeps its handshakes, whatever remains of the budget.
+const FREE_TAG_REFUSAL_COUNT: f64 = 2.0;
 const MAX_ADDED_RETRY_SECONDS: f64 = 175.0;
 
 /// A table of clients is pruned when it has doubled, and has at least this many entries.
@@ -143,6 +153,14 @@ impl Ledger<'_> {
         Ok(())
     }
 
+    /// A crowd's refusals use up the budget, but exclude only the prefixes that keep returning.
+    fn check_tag_refusals(&self) -> Result<(), Refusal> {
+        if self.get_prefix_usage(Resource::TagRefusals) < FREE_TAG_REFUSAL_COUNT {
+            return Ok(());
+        }
+        self.check_costs(&[TAG_REFUSAL_COST])
+    }
+
     pub fn charge(&mut self, resource: Resource, charge: Charge) {
         let had_connection = self.has_connection();
         let budget = &mut self.budgets[resource];
@@ -224,7 +242,8 @@ impl ClientShare {
             let mut prefixes = self.edge.lock_prefixes();
             let ledger = self.open_ledger(&mut budgets, &mut account, &mut prefixes);
             ledger.check_costs(&CONNECTION_COSTS)?;
-            ledger.check_costs(&[HANDSHAKE_MEMORY_COST, TAG_REFUSAL_COST])?;
+            ledger.check_costs(&[HANDSHAKE_MEMORY_COST])?;
+            ledger.check_tag_refusals()?;
             if let Some(uplink) = &mut budgets.uplink
                 && !uplink.try_admit_connection(&mut account.uplink, now)
             {
@@ -235,20 +254,24 @@ impl ClientShare {
                 ledger.charge(resource, charge);
             }
         }
-        Ok(ConnectionPermit(self))
+        Ok(ConnectionPermit(self, HELD_COSTS))
     }
 
-    /// Like [`Self::admit_connection`], for a connection whose handshake another origin ran.
-    pub fn admit_moved_connection(self) -> Result<ConnectionPermit, Refusal> {
-        let [held_costs @ .., _] = CONNECTION_COSTS;
-        self.update_ledger(|ledger| {
-            ledger.check_costs(&held_costs)?;
-            for (resource, charge, _) in held_costs {
+    /// Like [`Self::admit_connection`], for a connection whose handshake another origin ran. Unless
+    /// the move `is_optional`, it may use [`Resource::MovedConnections`].
+    pub fn admit_moved_connection(self, is_optional: bool) -> Result<ConnectionPermit, Refusal> {
+        let costs = self.update_ledger(|ledger| {
+            let costs = match ledger.check_costs(HELD_COSTS) {
+                Err(_) if !is_optional => MOVED_CONNECTION_COSTS,
+                _ => HELD_COSTS,
+            };
+            ledger.check_costs(costs)?;
+            for &(resource, charge, _) in costs {
                 ledger.charge(resource, charge);
             }
-            Ok(())
+            Ok(costs)
         })?;
-        Ok(ConnectionPermit(self))
+        Ok(ConnectionPermit(self, costs))
     }
 
     /// Counts a refused long download, and returns the seconds to add to its `Retry-After`. They grow
@@ -259,10 +282,10 @@ impl ClientShare {
                 .advance_to(now)
                 .get_used_fraction();
             // Requests on open connections must not use up the other clients' shares.
-            if ledger.check_costs(&[TAG_REFUSAL_COST]).is_ok() {
+            if ledger.check_tag_refusals().is_ok() {
                 ledger.charge(Resource::TagRefusals, TAG_REFUSAL_COST.1);
             }
-            (used_fraction * MAX_ADDED_RETRY_SECONDS) as u32
+            (used_fraction.min(1.0) * MAX_ADDED_RETRY_SECONDS) as u32
         })
     }
 
@@ -286,7 +309,7 @@ impl ClientShare {
 }
 
 /// Returns a connection and its memory to the budgets when dropped.
-pub(crate) struct ConnectionPermit(ClientShare);
+pub(crate) struct ConnectionPermit(ClientShare, Costs);
 
 impl ConnectionPermit {
     pub fn get_client(&self) -> &ClientShare {
@@ -297,8 +320,9 @@ impl ConnectionPermit {
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         self.0.update_ledger(|ledger| {
-            ledger.charge(Resource::Connections, Charge::Hold(-1.0));
-            ledger.charge(Resource::Memory, Charge::Hold(-CONNECTION_MEMORY));
+            for &(resource, Charge::Hold(amount) | Charge::Spend(amount), _) in self.1 {
+                ledger.charge(resource, Charge::Hold(-amount));
+            }
         });
     }
 }
@@ -412,6 +436,37 @@ mod tests {
                 .admit_connection(now + std::time::Duration::from_secs(1))
                 .is_ok()
         );
+    }
+
+    #[test]
+    fn refusals_of_a_crowd_exclude_only_prefixes_that_return() {
+        let edge = Admission::new(&AdmissionConfig::default()).get_edge_share("edge");
+        let get_client = |index: u32| edge.get_client_share(Ipv4Addr::from_bits(index << 8).into());
+        let now = Instant::now();
+        let delays = (2..20_000)
+            .chain([1; 3])
+            .map(|index| get_client(index).charge_refusal(now));
+        assert_eq!(delays.max(), Some(175));
+        let refusals = [0, 1, 19_999].map(|index| get_client(index).admit_connection(now).err());
+        assert_eq!(refusals, [None, Some(Refusal::TagWork), None]);
+    }
+
+    #[test]
+    fn full_origin_takes_as_many_required_moves_again() {
+        let admission = Admission::new(&AdmissionConfig {
+            max_connections: 90,
+            ..AdmissionConfig::default()
+        });
+        let edge = admission.get_edge_share("edge");
+        let client = edge.get_client_share("192.0.2.1".parse().unwrap());
+        let move_until_refused = |is_optional| {
+            let admit_move = || client.clone().admit_moved_connection(is_optional).ok();
+            Vec::from_iter(std::iter::from_fn(admit_move))
+        };
+        for _ in 0..2 {
+            let permits = [true, false].map(move_until_refused);
+            assert_eq!(permits.each_ref().map(Vec::len), [80, 80]);
+        }
     }
 
     #[test]

@@ -2,6 +2,8 @@
 //!
 //! Content that has left the origins before is mostly still in some edge's cache, so it is refused
 //! only while *refills* of such content wait for the uplink, which shows that caches have been lost.
+//! From then on it is also charged like new content, which is all that applies to hot content. A cached
+//! body returns its charge at once.
 
 use std::time::{Duration, Instant};
 
@@ -43,9 +45,23 @@ pub(crate) struct ColdBody {
     pub is_bulk: bool,
     /// Some of its blob has never left the origins.
     pub needs_fill: bool,
+    /// Its blob was served in the last seconds, so it is probably cached.
+    pub is_hot: bool,
+    /// Refills were late in the last seconds, so its edge may lack it even if it is hot.
+    pub follows_late_refills: bool,
+    /// From [`super::EdgeShare::estimate_fill_delay`].
+    pub fill_delay: Duration,
 }
 
 impl ColdBody {
+    pub fn is_delayed(self) -> bool {
+        self.fill_delay >= MAX_FILL_DELAY
+    }
+
+    fn needs_budget(self) -> bool {
+        self.needs_fill || self.follows_late_refills
+    }
+
     fn get_cost(self, capacity: f64) -> u64 {
         (self.length.min(MAX_COST)).min((capacity * MAX_COST_FRACTION) as u64)
     }
@@ -78,20 +94,22 @@ impl Drop for ColdPermit {
 }
 
 impl ClientShare {
-    pub fn check_cold_body(&self, body: ColdBody, now: Instant) -> Result<(), Refusal> {
-        let delay = self.edge.get_fill_delay(body.is_bulk, body.needs_fill, now);
-        if !body.needs_fill && delay < MAX_FILL_DELAY {
+    pub fn check_cold_body(&self, body: ColdBody) -> Result<(), Refusal> {
+        if !body.needs_budget() && !body.is_delayed() {
             return Ok(());
         }
         self.update_ledger(|ledger| {
             let cost = body.get_cost(ledger.budgets[ColdContent].capacity) as f64;
-            let fraction = (ledger.budgets.cold_clients.clients).get_delay_fraction(self.prefix);
+            let fraction = (ledger.budgets.cold_clients.clients)
+                .get_delay_fraction(self.prefix, body.length.min(MAX_COST));
             // The budget alone bounds the fill of bodies that are charged in full.
-            let is_exempt =
-                body.needs_fill && cost >= body.length as f64 && fraction < LIGHT_CLIENT_FRACTION;
+            let is_exempt = body.is_hot
+                || body.needs_fill
+                    && cost >= body.length as f64
+                    && fraction < LIGHT_CLIENT_FRACTION;
             let has_room = (is_exempt
-                || delay.mul_f64(fraction.max(MIN_DELAY_FRACTION)) < MAX_FILL_DELAY)
-                && (!body.needs_fill || ledger.get_available(ColdContent) >= cost);
+                || body.fill_delay.mul_f64(fraction.max(MIN_DELAY_FRACTION)) < MAX_FILL_DELAY)
+                && (!body.needs_budget() || ledger.get_available(ColdContent) >= cost);
             has_room.then_some(()).ok_or(Refusal::Uplink)
         })
     }
@@ -103,9 +121,8 @@ impl ClientShare {
         start_offset: u64,
         now: Instant,
     ) -> Option<ColdPermit> {
-        let may_cause_delay = body.needs_fill
-            || body.length > MAX_COST
-            || !self.edge.get_fill_delay(body.is_bulk, false, now).is_zero();
+        let may_cause_delay =
+            body.needs_budget() || body.length > MAX_COST || !body.fill_delay.is_zero();
         if !may_cause_delay {
             return None;
         }
@@ -119,7 +136,7 @@ impl ClientShare {
             let cost = body.get_cost(ledger.budgets[ColdContent].capacity);
             // Another worker may have taken the room since the check. What is left belongs to other prefixes.
             let has_room = ledger.get_available(ColdContent) >= cost as f64;
-            (body.needs_fill && cost > 0 && has_room).then(|| {
+            (body.needs_budget() && cost > 0 && has_room).then(|| {
                 ledger.charge(ColdContent, Charge::Hold(cost as f64));
                 ColdPermit {
                     client: self.clone(),
@@ -153,8 +170,11 @@ mod tests {
                 length: 1_000_000,
                 is_bulk: true,
                 needs_fill,
+                is_hot: false,
+                follows_late_refills: false,
+                fill_delay: edge.estimate_fill_delay(true, needs_fill, Duration::ZERO, now),
             };
-            let admitted = (0..attempt_count).filter(|_| client.check_cold_body(body, now).is_ok());
+            let admitted = (0..attempt_count).filter(|_| client.check_cold_body(body).is_ok());
             Vec::from_iter(admitted.map(|_| client.record_cold_body(body, 0, now))).len()
         };
         // 8/9 of two seconds of the cap.

@@ -165,7 +165,7 @@ impl Controller {
             decide(
                 &self.delays,
                 work,
-                (self.heavy_clients.get_delay_fraction(client)).max(MIN_DELAY_FRACTION),
+                (self.heavy_clients.get_delay_fraction(client, 1)).max(MIN_DELAY_FRACTION),
             )
         });
         if decision == Err(Refusal::Handshakes) {

@@ -43,10 +43,11 @@ impl HeavyClients {
         }
     }
 
-    /// Returns the part of the recent work that would be ahead of `client`'s in a round robin.
-    pub fn get_delay_fraction(&self, client: ClientPrefix) -> f64 {
+    /// Returns the part of the recent work that would be ahead of `client`'s in a round robin, once
+    /// that has grown by `added_cost`.
+    pub fn get_delay_fraction(&self, client: ClientPrefix, added_cost: u64) -> f64 {
         let own_counter = self.counters.iter().find(|(key, _)| *key == Some(client));
-        let own_cost = own_counter.map_or(0, |(_, cost)| *cost) + 1;
+        let own_cost = own_counter.map_or(0, |(_, cost)| *cost) + added_cost;
         let costs = self.counters.iter().map(|(_, cost)| *cost);
         let passed_cost = costs.clone().sum::<u64>() - count_items_ahead(costs, own_cost);
         1.0 - passed_cost as f64 / self.total_cost.max(1) as f64
@@ -62,6 +63,6 @@ mod tests {
         let create_prefix = |index: u32| ClientPrefix::new((index << 8).to_be_bytes().into());
         let mut clients = HeavyClients::default();
         (0..1000).for_each(|index| clients.add_cost(create_prefix(index % 100), 1));
-        assert!((0..200).all(|index| clients.get_delay_fraction(create_prefix(index)) > 0.99));
+        assert!((0..200).all(|index| clients.get_delay_fraction(create_prefix(index), 1) > 0.99));
     }
 }

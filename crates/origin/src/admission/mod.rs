@@ -5,6 +5,7 @@
 
 mod bucket_reads;
 mod budget;
+mod bulk_tags;
 mod catalog_reads;
 mod client;
 mod cold;
@@ -12,6 +13,7 @@ mod config;
 mod controller;
 mod edge;
 mod fairness;
+mod fill_backlog;
 mod handover;
 mod outage_reserve;
 mod passthrough;
@@ -40,6 +42,7 @@ pub(crate) use self::{
     controller::{Controller, Queue, Stage, Work},
     edge::{EdgeIndex, EdgeShare, MAX_LINKS_PER_EDGE},
     fairness::count_items_ahead,
+    fill_backlog::PendingFill,
     outage_reserve::OutageReservePermit,
     passthrough::BodyPermit,
     scarcity::Scarcity,
@@ -51,6 +54,7 @@ use self::{
     client::PrefixTable,
     cold::{COLD_CONTENT_SECONDS, ColdClients},
     edge::EdgeAccount,
+    fill_backlog::FillBacklog,
     handover::Predecessors,
     passthrough::OpenBodies,
     uplink::Uplink,
@@ -125,6 +129,8 @@ impl Refusal {
 #[derive(Clone, Copy)]
 pub(crate) enum Resource {
     Connections,
+    /// Downloads from other origins for which `Connections` or `Memory` has no room.
+    MovedConnections,
     Memory,
     /// The part of `Memory` that queues responses for clients which have not shown that they read.
     UnreadResponses,
@@ -153,6 +159,7 @@ struct Budgets {
     resources: [Budget; RESOURCE_COUNT],
     bodies: OpenBodies,
     cold_clients: ColdClients,
+    fill_backlog: FillBacklog,
     predecessors: Predecessors,
     uplink: Option<Uplink>,
 }
@@ -217,6 +224,7 @@ impl Admission {
         let tag_memory = config.outage_reserve_memory.0 as f64;
         let resources = [
             Budget::new(config.max_connections.into(), 0.0),
+            Budget::new(config.max_connections.into(), 0.0),
             Budget::new(memory, 0.0),
             Budget::new(MIN_UNREAD_CAPACITY.max(memory * UNREAD_FRACTION), 0.0),
             Budget::new(handshake_rate, handshake_rate),
@@ -241,6 +249,7 @@ impl Admission {
                 resources,
                 bodies: OpenBodies::default(),
                 cold_clients: ColdClients::default(),
+                fill_backlog: FillBacklog::default(),
                 predecessors: Predecessors::default(),
                 uplink,
             }),

@@ -43,6 +43,11 @@ impl Admission {
 }
 
 impl Scarcity {
+    /// Whether the budget stays nearly used up, although the idle timeout has fallen to its minimum.
+    pub fn is_critical(&self) -> bool {
+        self.used_fraction >= END_FRACTION
+    }
+
     /// Whether a connection of `client` must close after `idle_duration`, before `idle_timeout`.
     /// A prefix or an edge that holds clearly less than the mean keeps the whole timeout.
     pub fn has_timed_out(

@@ -4,7 +4,10 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::budget::{Budget, Charge, Usage};
+use super::{
+    budget::{Budget, Charge, Usage},
+    bulk_tags::BulkTags,
+};
 
 /// A token bucket emits at most its rate plus its burst in any second. The two fractions leave 1% of
 /// the cap for heartbeat replies and for the two fill chunks whose tokens were collected earlier.
@@ -13,7 +16,7 @@ const BURST_FRACTION: f64 = 0.03;
 const FILL_CHUNK_FRACTION: f64 = 0.003;
 
 /// Relay traffic is in excess when it is above this fraction of the cap, less the guaranteed fill.
-const RELAY_FRACTION: f64 = 0.94;
+pub(super) const RELAY_FRACTION: f64 = 0.94;
 
 /// Fill serves running responses, so it gets up to this fraction of the cap however much relay traffic
 /// new requests cause. The rest must exceed [`BODY_FRACTION`], or bodies alone would be in excess.
@@ -21,10 +24,10 @@ const GUARANTEED_FILL_FRACTION: f64 = 1.0 / 3.0;
 
 /// The excess, in seconds of the cap, at which a heavy edge loses its priority, and at which
 /// its new connections are refused.
-const PRIORITY_EXCESS: f64 = 0.01;
+pub(super) const PRIORITY_EXCESS: f64 = 0.01;
 const CONNECTION_EXCESS: f64 = 0.02;
 /// Excess above this is dropped, reserved handshakes included, so it must be rare.
-const MAX_EXCESS: f64 = 0.1;
+pub(super) const MAX_EXCESS: f64 = 0.1;
 
 /// Charged when a connection is admitted and deducted from the edge's next bytes. Without it, a
 /// burst of connections would be admitted before any of their handshakes is counted.
@@ -101,6 +104,8 @@ pub(super) struct EdgeUplink {
     usage: Usage,
     /// Handshakes and pushes that have been admitted, but not sent yet.
     reserved_length: usize,
+    /// Bulk tags that have been queued, but not sent yet.
+    pub bulk_length: usize,
     next_urgent_time: Option<Instant>,
 }
 
@@ -135,6 +140,7 @@ pub(super) struct Uplink {
     /// Since the last [`Self::take_usage`].
     usage: UplinkUsage,
     relay_budget: Budget,
+    pub bulk_tags: BulkTags,
     pub max_fill_length: usize,
 }
 
@@ -145,6 +151,7 @@ impl Uplink {
             bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
             socket_bucket: TokenBucket::new(bytes_per_second, bytes_per_second * BURST_FRACTION),
             usage: UplinkUsage::default(),
+            bulk_tags: BulkTags::new(bytes_per_second),
             max_fill_length: (bytes_per_second * FILL_CHUNK_FRACTION) as usize,
             body_bucket: TokenBucket::new(
                 bytes_per_second * BODY_FRACTION,
@@ -202,6 +209,11 @@ impl Uplink {
         self.usage.length += granted as f64;
         let unreserved_length = granted.saturating_sub(edge.reserved_length);
         edge.reserved_length = edge.reserved_length.saturating_sub(granted);
+        let bulk_length = unreserved_length.min(edge.bulk_length);
+        edge.bulk_length -= bulk_length;
+        self.update_tag_burst(now);
+        (self.bulk_tags)
+            .record_other_traffic(granted - bulk_length, unreserved_length - bulk_length);
         self.relay_budget
             .charge_edge(&mut edge.usage, Charge::Spend(unreserved_length as f64));
     }
@@ -209,6 +221,7 @@ impl Uplink {
     /// Reduces `remaining` by the fill bytes that may be sent now, and returns the time until the
     /// next call is useful.
     pub fn take_for_fill(&mut self, remaining: &mut usize, now: Instant) -> Duration {
+        let requested_length = *remaining;
         let guarantee = &mut self.guaranteed_fill_bucket;
         guarantee.advance_to(now);
         let limit = (*remaining).min(guarantee.tokens as usize);
@@ -217,6 +230,8 @@ impl Uplink {
         self.relay_budget.advance_to(now).borrowed += guaranteed_length as f64;
         *remaining -= guaranteed_length;
         *remaining -= self.bucket.take(*remaining, Priority::Low, now);
+        self.bulk_tags
+            .record_other_traffic(requested_length - *remaining, 0);
         let next_length = (*remaining as f64).min(self.bucket.burst / 6.0);
         Duration::from_secs_f64(next_length / self.bucket.rate)
     }
@@ -267,6 +282,10 @@ impl Uplink {
         self.socket_bucket.tokens -= length;
     }
 
+    pub fn compute_send_duration(&self, length: u64) -> Duration {
+        Duration::from_secs_f64(length as f64 / self.configured_rate)
+    }
+
     pub fn take_usage(&mut self) -> UplinkUsage {
         std::mem::take(&mut self.usage)
     }
@@ -311,18 +330,26 @@ impl Uplink {
     }
 
     pub fn try_admit_connection(&mut self, edge: &mut EdgeUplink, now: Instant) -> bool {
-        let budget = self.relay_budget.advance_to(now);
-        if budget.is_over_share(&edge.usage, CONNECTION_EXCESS / MAX_EXCESS) {
+        let is_tag_burst = self.update_tag_burst(now);
+        let budget = &mut self.relay_budget;
+        if !is_tag_burst && budget.is_over_share(&edge.usage, CONNECTION_EXCESS / MAX_EXCESS) {
             return false;
         }
+        self.bulk_tags
+            .record_other_traffic(0, HANDSHAKE_RESERVATION);
         budget.charge_edge(&mut edge.usage, Charge::Spend(HANDSHAKE_RESERVATION as f64));
         edge.reserved_length += HANDSHAKE_RESERVATION;
         true
     }
 
     pub fn has_relay_excess(&mut self, now: Instant) -> bool {
+        !self.update_tag_burst(now) && self.relay_budget.is_exhausted(PRIORITY_EXCESS / MAX_EXCESS)
+    }
+
+    /// See [`BulkTags::update_burst`].
+    fn update_tag_burst(&mut self, now: Instant) -> bool {
         let budget = self.relay_budget.advance_to(now);
-        budget.is_exhausted(PRIORITY_EXCESS / MAX_EXCESS)
+        (self.bulk_tags).update_burst(budget.is_exhausted(PRIORITY_EXCESS / MAX_EXCESS), now)
     }
 
     fn is_over_share(&mut self, edge: &EdgeUplink, now: Instant) -> bool {
@@ -418,6 +445,30 @@ mod tests {
             );
         }
         assert!(response_count > 4500, "{response_count}");
+    }
+
+    #[test]
+    fn bulk_tags_refuse_connections_only_if_required_ones_cause_a_lasting_excess() {
+        let cases = [
+            (500_000, true, false),
+            (1_500_000, false, false),
+            (1_500_000, true, true),
+        ];
+        for (tag_length, is_required, expects_refusals) in cases {
+            let edge = &mut EdgeUplink::default();
+            let (mut uplink, start) = (Uplink::new(1_000_000.0), Instant::now());
+            let mut has_refused = false;
+            for millisecond in 0..3000 {
+                let now = start + Duration::from_millis(millisecond);
+                edge.bulk_length += tag_length * usize::from(millisecond % 1000 == 0);
+                let required_length =
+                    tag_length as u64 * millisecond / 1000 * u64::from(is_required);
+                uplink.bulk_tags.measure_spare_rate(required_length, now);
+                uplink.take_for_relay(edge, edge.bulk_length + edge.reserved_length, now);
+                has_refused |= millisecond % 50 == 0 && !uplink.try_admit_connection(edge, now);
+            }
+            assert_eq!(has_refused, expects_refusals);
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use splitkey_http::Site;
 use splitkey_link::{
     PeerIdentity,
     digest::TokenSigner,
-    frame::{Attach, LiteralEncoder, MAX_RETRANSMISSION_DELAY, OriginDemand},
+    frame::{Attach, FillDelays, LiteralEncoder, MAX_RETRANSMISSION_DELAY, OriginDemand},
 };
 use splitkey_store::{BlobRef, BlobStore};
 use splitkey_tagging::{DescriptorUse, LinkId, Source, TagHandle};
@@ -28,9 +28,18 @@ use crate::{
 /// With its tags this late, a link's origin counts as full whatever its estimates say.
 const MAX_LATENESS: Duration = Duration::from_millis(500);
 
+/// An edge sends its [`FillDelays`] before each request unless they are short, and they apply for this long.
+const FILL_REPORT_LIFETIME: Duration = Duration::from_millis(500);
+
 /// A download was admitted once, so this many attaches to one origin are exempt from overload control.
 /// Each further one costs as much as a handshake.
 const FREE_ATTACH_COUNT: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum AttachError {
+    UnknownDescriptor,
+    NoCapacity,
+}
 
 /// The edge at the other end of a link.
 pub(crate) struct Peer {
@@ -49,6 +58,10 @@ pub(crate) struct Peer {
     /// When the link was last found silent.
     pub silence_time: Option<Instant>,
     pub controller: Controller,
+    /// The edge's last report, and when it arrived.
+    pub fill_report: Option<(FillDelays, Instant)>,
+    /// When a request last found the edge's refills late.
+    pub late_refill_time: Option<Instant>,
     pub commitment: LinkCommitment,
     /// Responses and spliced bytes that have not been reported to `share` yet.
     pub response_count: u64,
@@ -66,34 +79,49 @@ impl Peer {
         demand
     }
 
-    /// Charges the download to its edge and client. Returns `None` if the edge has no such descriptor
-    /// here, if its share is used up, or if this origin is full and the previous one still serves it.
+    /// See [`EdgeShare::estimate_fill_delay`].
+    pub fn estimate_fill_delay(
+        &self,
+        is_bulk: bool,
+        counts_first_fills: bool,
+        now: Instant,
+    ) -> Duration {
+        let report = (self.fill_report).filter(|(_, time)| now < *time + FILL_REPORT_LIFETIME);
+        // An edge queues the shortest bulk fills with the small ones.
+        let queue_delay = report.map_or(Duration::ZERO, |(FillDelays([small, bulk]), _)| {
+            small.max(bulk * u32::from(is_bulk))
+        });
+        (self.share).estimate_fill_delay(is_bulk, counts_first_fills, queue_delay, now)
+    }
+
+    /// Charges the download to its edge and client.
     pub fn admit_attach(
         &mut self,
         request: &Attach,
         handle: &TagHandle,
         now: Instant,
-    ) -> Option<(DescriptorUse, ConnectionPermit)> {
+    ) -> Result<(DescriptorUse, ConnectionPermit), AttachError> {
         if request.is_optional && self.get_demand(handle).get_utilization() >= 1.0 {
-            return None;
+            return Err(AttachError::NoCapacity);
         }
-        let descriptor =
-            (handle.get_descriptors()).find_descriptor(request.id, &self.identity.name)?;
+        let descriptor = (handle.get_descriptors())
+            .find_descriptor(request.id, &self.identity.name)
+            .ok_or(AttachError::UnknownDescriptor)?;
         let summary = descriptor.get_descriptor().get_summary();
         let client = self.share.get_client_share(summary.client_address);
         let prefix = client.prefix;
         let permit = if descriptor.get_earlier_use_count() < FREE_ATTACH_COUNT {
-            client.admit_moved_connection()
+            client.admit_moved_connection(request.is_optional)
         } else {
             let admission = self.controller.check_work(prefix, &Work::CONNECTION, now);
             admission.and_then(|()| client.admit_connection(now))
         };
         let permit = permit
             .inspect_err(|refusal| self.count_refusal(*refusal))
-            .ok()?;
+            .map_err(|_| AttachError::NoCapacity)?;
         self.controller.record_work(prefix, &Work::CONNECTION);
         (self.commitment).add_download(Some(request.bytes_per_second).filter(|rate| *rate > 0));
-        Some((descriptor, permit))
+        Ok((descriptor, permit))
     }
 
     pub fn count_refusal(&self, refusal: Refusal) {

@@ -350,12 +350,12 @@ impl Established {
     }
 
     /// Whether this idle connection must make room for new ones. Its responses have all ended, and
-    /// with them their descriptors, and an early close does not fail its client.
+    /// with them their descriptors. One whose client may fail at a close is the last resort, as in a drain.
     fn should_reclaim(&self, idle_timeout: Duration, context: &Context) -> bool {
         context.environment.scarcity.is_some_and(|scarcity| {
             let idle_duration = context.now.saturating_duration_since(self.progressed_at);
-            self.repeats_requests
-                && !self.has_delayed_shutdown
+            (self.repeats_requests && !self.has_delayed_shutdown
+                || scarcity.is_critical() && idle_duration >= DRAIN_REQUEST_TIMEOUT)
                 && self.is_idle()
                 && self.outcomes.is_empty()
                 && self.transport.get_undrained_length() == 0

@@ -29,6 +29,8 @@ pub(crate) struct FrameQueue {
     unsent_lengths: [usize; SentKind::COUNT],
     /// The socket or the uplink cap has held frames back since the queue was last empty.
     pub is_congested: bool,
+    /// The bytes of queued bulk tags that have not been reported to admission.
+    pub new_bulk_length: usize,
 }
 
 impl FrameQueue {

@@ -36,7 +36,7 @@ pub use self::sha256_cache::Sha256Cache;
 use self::{attached::Attached, handshake::Handshaking};
 pub(crate) use self::{
     catalog_reads::Prefetch,
-    context::{Context, Environment, Peer},
+    context::{AttachError, Context, Environment, Peer},
     established::Established,
     frame_queue::FrameQueue,
     input::InputOffset,

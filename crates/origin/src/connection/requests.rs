@@ -499,11 +499,11 @@ impl Established {
             }
         };
         let range = get_enclosing_range(body);
-        let cold_body =
-            blob.and_then(|blob| classify_body(blob, &range, length, mode, environment, *now));
+        let cold_body = blob
+            .and_then(|blob| classify_body(blob, &range, length, mode, peer, environment, *now));
         if let Some(body) = cold_body {
             self.cold_permit = None;
-            if let Err(refusal) = self.client.check_cold_body(body, *now) {
+            if let Err(refusal) = self.client.check_cold_body(body) {
                 // The connection's earlier responses may be what the uplink is busy with.
                 return Err(if self.unread.try_wait_for_credit() {
                     AdmissionError::NeedsCredit
@@ -580,6 +580,9 @@ impl Established {
         if let Some(body) = cold_body {
             let start_offset = self.transport.get_queued_length();
             self.cold_permit = self.client.record_cold_body(body, start_offset, *now);
+            if let (Some(blob), Some(_)) = (blob, &self.cold_permit) {
+                environment.served_blobs.record_charge(blob, *now);
+            }
             if let Some(blob) = blob
                 && body.needs_fill
                 && mode == Mode::Split
@@ -687,6 +690,9 @@ pub(super) fn get_enclosing_range(body: &Body) -> std::ops::Range<u64> {
         .unwrap_or_default()
 }
 
+/// Admission alternates with refusal while a cache is short, and this spans the intervals without a delay.
+const LATE_REFILL_PERIOD: Duration = Duration::from_secs(3);
+
 /// Returns `None` if a response with `length` bytes within `range` of `blob` adds no fill to that of
 /// earlier ones.
 fn classify_body(
@@ -694,22 +700,40 @@ fn classify_body(
     range: &std::ops::Range<u64>,
     length: u64,
     mode: Mode,
+    peer: &mut super::Peer,
     environment: &Environment,
     now: Instant,
 ) -> Option<ColdBody> {
-    if environment.served_blobs.is_hot(blob, now) {
-        return None;
-    }
-    let needs_fill = mode != Mode::Passthrough && !environment.sent_blobs.has_sent_all(blob, range);
-    // Without a pin, the earlier responses were aborted.
-    let is_requested = needs_fill
-        && environment.served_blobs.is_requested(blob, now)
-        && environment.store.is_pinned(blob);
-    (!is_requested).then(|| ColdBody {
+    let served_blobs = &environment.served_blobs;
+    let (is_hot, is_bulk) = (
+        served_blobs.is_hot(blob, now),
+        is_bulk(&Segment { blob, index: 0 }),
+    );
+    let needs_fill =
+        !is_hot && mode != Mode::Passthrough && !environment.sent_blobs.has_sent_all(blob, range);
+    let mut body = ColdBody {
         length,
-        is_bulk: is_bulk(&Segment { blob, index: 0 }),
+        is_bulk,
         needs_fill,
-    })
+        is_hot,
+        follows_late_refills: false,
+        fill_delay: peer.estimate_fill_delay(is_bulk, needs_fill, now),
+    };
+    if !needs_fill && body.is_delayed() {
+        peer.late_refill_time = Some(now);
+    }
+    body.follows_late_refills = mode != Mode::Passthrough
+        && (peer.late_refill_time).is_some_and(|time| now < time + LATE_REFILL_PERIOD);
+    let is_exempt = if is_hot {
+        !body.follows_late_refills || served_blobs.is_charged(blob, now)
+    } else {
+        // Earlier responses that were aborted, or are not being read, cause no fill.
+        needs_fill
+            && served_blobs.is_requested(blob, now)
+            && environment.store.is_pinned(blob)
+            && peer.share.is_blob_being_filled(blob)
+    };
+    (!is_exempt).then_some(body)
 }
 
 /// Returns the length of the replaced body, or `None` if it is not a blob's.

@@ -22,6 +22,8 @@ struct Entry {
     response_count: Cell<u8>,
     /// The bytes in the latest run of responses that edges delivered, and the start of the last one.
     deliveries: Cell<Option<(u64, Instant)>>,
+    /// When a response last took a charge for the fill that it may cause.
+    charged_at: Cell<Option<Instant>>,
 }
 
 /// Blobs that are known to be in the store.
@@ -88,7 +90,19 @@ impl ServedBlobs {
             .is_some_and(|entry| entry.get_recent_length(MAX_RUN_GAP, now) >= blob.size)
     }
 
-    /// Whether an edge has `blob`, or is filling it, even if caches have just been lost.
+    pub fn record_charge(&self, blob: BlobRef, now: Instant) {
+        if let Some(entry) = self.entries.get(&blob) {
+            entry.charged_at.set(Some(now));
+        }
+    }
+
+    /// Whether a recent response's charge covers the fill of `blob`.
+    pub fn is_charged(&self, blob: BlobRef, now: Instant) -> bool {
+        let charged_at = (self.entries.get(&blob)).and_then(|entry| entry.charged_at.get());
+        charged_at.is_some_and(|time| now < time + HOT_DURATION)
+    }
+
+    /// Whether some edge has just been told to deliver all of `blob`.
     pub fn is_hot(&self, blob: BlobRef, now: Instant) -> bool {
         (self.entries.get(&blob))
             .is_some_and(|entry| entry.get_recent_length(HOT_DURATION, now) >= blob.size)

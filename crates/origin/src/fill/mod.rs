@@ -32,7 +32,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub use self::{gateways::EdgeDistances, prefetch::prefetch, sent::SentBlobs};
 pub(crate) use self::{published::PublishedBlobs, sent::is_pushable};
 use crate::{
-    admission::{Admission, BucketRead, EdgeShare},
+    admission::{Admission, BucketRead, EdgeShare, PendingFill},
     metrics::{SentKind, count_sent_bytes},
 };
 
@@ -177,6 +177,7 @@ struct Transfer {
     /// The segment has left the origins before.
     is_refill: bool,
     requested_at: Instant,
+    _pending_fill: PendingFill,
     permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// Bytes charged to `admission.connection_memory`.
     memory_charge: i64,
@@ -196,8 +197,10 @@ impl Transfer {
             .entry(unit)
             .or_default()
             .push(edge.clone());
+        let is_refill = server.sent_blobs.contains_segment(unit.segment());
         let mut transfer = Self {
-            is_refill: server.sent_blobs.contains_segment(unit.segment()),
+            is_refill,
+            _pending_fill: edge.share.register_fill(unit, is_refill),
             server,
             edge,
             unit,

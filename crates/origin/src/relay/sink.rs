@@ -88,7 +88,12 @@ impl TagSink for FrameSink<'_> {
         can_wait: bool,
     ) {
         self.emit(token, can_wait, |output, peer| {
-            output.emit_splice(blob, offset, length, tags, peer)
+            let backlog_length = peer.output.get_unsent().len();
+            output.emit_splice(blob, offset, length, tags, peer);
+            // A worker's own fragments have one chunk at most.
+            if can_wait || length as usize > splitkey_record::CHUNK_LENGTH {
+                peer.output.new_bulk_length += peer.output.get_unsent().len() - backlog_length;
+            }
         });
     }
 

@@ -432,6 +432,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
 
     fn read_client(&mut self, index: usize, now: Instant) {
         let connection = &mut self.connections[index];
+        // The origin needs it to admit the request that may follow.
+        if let Some(frame) = self.source.get_fill_delays(now).encode_frame()
+            && let Some(route) = connection.route
+        {
+            self.links[route.link_index].send_later(splitkey_link::frame::LINK_ID, frame);
+        }
         match connection.read_input(&mut self.links, &mut self.input_buffer, now) {
             Ok(None) => {}
             Ok(Some(InputEvent::Hello)) => {

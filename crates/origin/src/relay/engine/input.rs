@@ -4,15 +4,15 @@ use std::{mem, net::SocketAddr, time::Instant};
 
 use slotmap::Key;
 use splitkey_link::frame::{
-    Attach, CloseReason, ConnectionId, EdgeFrame, LINK_ID, OPEN_DESCRIPTOR_PING_FLAG, OriginFrame,
-    PACKING_PING_FLAG, PADDING_PING_FLAG, RESPONSE_END_PING_FLAG, RESPONSE_END_PONG, ReadTime,
-    is_outdated_ping,
+    Attach, CloseReason, ConnectionId, EdgeFrame, FillDelays, LINK_ID, OPEN_DESCRIPTOR_PING_FLAG,
+    OriginFrame, PACKING_PING_FLAG, PADDING_PING_FLAG, RESPONSE_END_PING_FLAG, RESPONSE_END_PONG,
+    ReadTime, is_outdated_ping,
 };
 
 use super::{Engine, LinkIndex};
 use crate::{
     admission::Work,
-    connection::{Connection, Ending, Established, count_error},
+    connection::{AttachError, Connection, Ending, Established, count_error},
     metrics::{METRICS, SentKind},
     relay::{DRAIN_NOTICE_PERIOD, DRAIN_REQUEST_TIMEOUT, epoch::InputEpoch, link::LinkError},
 };
@@ -75,6 +75,9 @@ impl Engine {
                         ..self.read_time
                     });
                     link.peer.output.push(SentKind::Control, LINK_ID, frame);
+                }
+                (EdgeFrame::Credit { drained }, _) if id == LINK_ID => {
+                    link.peer.fill_report = Some((FillDelays::decode_credit(drained), now))
                 }
                 (EdgeFrame::Drain, _) => {
                     (link.is_edge_draining, link.peer.is_draining) = (true, true)
@@ -203,13 +206,16 @@ impl Engine {
     ) -> Result<(), LinkError> {
         let link = &mut self.links[index];
         link.register_id(id)?;
-        let Some((descriptor, permit)) =
-            link.peer
-                .admit_attach(&request, &self.environment.handle, now)
-        else {
-            link.peer.output.push_refusal(id);
-            return Ok(());
-        };
+        let (descriptor, permit) =
+            match (link.peer).admit_attach(&request, &self.environment.handle, now) {
+                Ok(admitted) => admitted,
+                // An edge ends a download after 3 s of refusals, but repeats an unanswered attach with backoff.
+                Err(AttachError::NoCapacity) if !request.is_optional => return Ok(()),
+                Err(_) => {
+                    link.peer.output.push_refusal(id);
+                    return Ok(());
+                }
+            };
         let key = self.connections.insert_with_key(|key| {
             let token = key.data().as_ffi();
             (

@@ -58,6 +58,8 @@ const MAX_IDLE_USAGE: f64 = 0.5;
 /// The delay before another attempt at a deferred request or a paced body.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
+const MIN_BULK_REPORT_LENGTH: usize = 4 << 10;
+
 slotmap::new_key_type! {
     pub(super) struct ConnectionKey;
 }
@@ -218,6 +220,8 @@ impl Engine {
             silence_time: None,
             is_draining: false,
             controller: Default::default(),
+            fill_report: None,
+            late_refill_time: None,
             response_count: 0,
             offloaded_length: 0,
         };
@@ -433,6 +437,10 @@ impl Engine {
     }
 
     fn measure_demand(&mut self, now: Instant) {
+        let required_length = self.tagging.get_required_tag_length();
+        if let Some(bytes_per_second) = self.admission.measure_spare_uplink(required_length, now) {
+            self.tagging.set_spare_tag_rate(bytes_per_second, now);
+        }
         let handle = &self.environment.handle;
         for source in [Source::Memory, Source::Disk] {
             (self.admission.tag_demand).set_capacity(source, handle.measure_capacity(source, now));
@@ -717,6 +725,12 @@ impl Engine {
         let length = link.peer.output.get_unsent().len().min(max_length);
         link.peer.output.is_congested |= max_length == 0;
         if length > 0 {
+            // Shorter lengths are no burst, and are not worth a lock.
+            if link.peer.output.new_bulk_length >= MIN_BULK_REPORT_LENGTH {
+                link.peer
+                    .share
+                    .add_bulk_tags(mem::take(&mut link.peer.output.new_bulk_length));
+            }
             let wire_length = add_link_overhead(length);
             let urgent_length = add_link_overhead(link.peer.output.get_urgent_length());
             let granted_length = link.peer.share.take_uplink(wire_length, urgent_length, now);
