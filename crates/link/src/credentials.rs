@@ -521,7 +521,7 @@ fn parse_alpn_offer<'a>(
 /// start and collapse under loss (journal/pipelines.md), as it does on a busy relay link. A kernel
 /// without BBR keeps its default.
 fn select_congestion_control(socket: &TcpStream, protocol: Protocol) {
-    if !matches!(protocol, Protocol::Consensus | Protocol::Batch) {
+    if protocol != Protocol::Batch {
         SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
     }
 }

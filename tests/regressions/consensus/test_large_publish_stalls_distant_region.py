@@ -21,7 +21,7 @@ import pytest
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import write_files
 from regressions.support.consensus import ConsensusCluster
-from regressions.support.distant_link import assign_regions, start_distant_link
+from regressions.support.distant_link import assign_regions, elect_near_leader, start_distant_link
 from regressions.support.waiting import wait_until
 
 MAX_DURATION = 0.5
@@ -37,8 +37,8 @@ def request_until_stopped(cluster, results, stop_event):
         results.append((response.status, time.monotonic() - start_time))
 
 
-@pytest.mark.bug("H621", xfail=True)
-@pytest.mark.bug("H621", "--loss", xfail=True)
+@pytest.mark.bug("H621")
+@pytest.mark.bug("H621", "--loss")
 def test_large_publish_stalls_distant_region():
     start_distant_link(0.18, 0.005 if "--loss" in ARGUMENTS else 0)
     with ConsensusCluster(5, 1) as cluster:
@@ -46,13 +46,7 @@ def test_large_publish_stalls_distant_region():
         assign_regions(cluster, {"eu": near_origins, "asia": distant_origins})
         cluster.restart_origins()
         cluster.attach_edge(cluster.edges[0], distant_origins[:1])
-        # The election timeout follows the round trip, and each change of it can move the leader.
-        time.sleep(6)
-        while (leader := cluster.find_leader()) in distant_origins:
-            cluster.stop_node(leader)
-            cluster.start_node(leader)
-            cluster.wait_until_ready(leader)
-            time.sleep(6)
+        elect_near_leader(cluster, distant_origins)
         require_condition(wait_until(lambda: len(cluster.list_origins()["read_groups"]) == 2, 20), "no read groups")
         directory, config = cluster.directory / "source", cluster.create_admin_config(near_origins)
         file_count = 100 if IS_CONTROL else 30_000

@@ -35,6 +35,7 @@ mod blob_indexing;
 mod election_timeout;
 mod identity;
 mod leader;
+mod lookahead;
 mod membership;
 mod outdated_origins;
 mod page_maintenance;

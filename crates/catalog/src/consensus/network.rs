@@ -1,6 +1,7 @@
 //! Carries openraft's requests over the [`Transport`].
 
 use std::{
+    os::fd::AsFd,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -21,7 +22,7 @@ use openraft::{
     },
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use splitkey_link::Endpoint;
+use splitkey_link::{Endpoint, rpc::wait_for_silence};
 
 use super::{
     errors::Reply,
@@ -95,8 +96,8 @@ pub struct PeerClient {
     network: Network,
     node_id: NodeId,
     endpoint: Endpoint,
-    /// Doubles when entries time out on an established connection, so that a broken connection is
-    /// detected quickly and a slow disk or link still makes progress.
+    /// How long a connection may neither deliver entries nor answer. It doubles at each expiry, so that a
+    /// broken connection is detected quickly and a slow disk still makes progress.
     append_timeout: Duration,
     accepted_heartbeat: Option<AcceptedHeartbeat>,
 }
@@ -199,6 +200,9 @@ impl AppendPipeline<'_> {
                 (Some(request), stream)
             }
         };
+        let socket = (!self.is_heartbeat)
+            .then(|| stream.get_ref().get_ref().0.as_fd().try_clone_to_owned())
+            .transpose()?;
         let start_time = Instant::now();
         let exchange = async {
             loop {
@@ -213,7 +217,14 @@ impl AppendPipeline<'_> {
                 }
             }
         };
-        let result = run_with_timeout(timeout, exchange).await;
+        let result = match socket {
+            None => run_with_timeout(timeout, exchange).await,
+            Some(socket) => tokio::select! {
+                biased;
+                result = exchange => result,
+                _ = wait_for_silence(socket.into(), timeout) => Err(anyhow::anyhow!("no progress within {timeout:?}")),
+            },
+        };
         self.client.append_timeout = (2 * start_time.elapsed())
             .min(MAX_APPEND_TIMEOUT)
             .max(transport.get_request_timeout());

@@ -63,6 +63,7 @@ pub struct Node {
     /// Held by the leader from a `Prepare` to its `Commit`.
     pub change_lock: AsyncMutex<()>,
     pub change_tracker: super::read_groups::ChangeTracker,
+    pub flow_control: super::leader::FlowControl,
     /// The read groups that did not acknowledge this leader's last `Prepare`.
     pub silent_regions: Mutex<BTreeSet<String>>,
     pub position: SharedPosition,
@@ -116,6 +117,7 @@ impl Node {
             silence_probes: SilenceProbes::default(),
             change_lock: AsyncMutex::default(),
             change_tracker: Default::default(),
+            flow_control: Default::default(),
             silent_regions: Mutex::default(),
             verdicts: Mutex::default(),
             view: watch::Sender::default(),

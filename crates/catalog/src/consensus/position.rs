@@ -23,6 +23,10 @@ pub struct Position {
     /// beside the other fields.
     #[serde(skip)]
     pub acknowledged: Option<LogId>,
+    /// If it is an established leader, each later entry of its log is
+    /// [neutral](crate::state::ResponseEffect::is_neutral). It travels like `acknowledged`.
+    #[serde(skip)]
+    pub last_change_index: Option<u64>,
 }
 
 impl Position {
@@ -33,6 +37,20 @@ impl Position {
     /// Returns the last entry that its group's barriers wait for. A discarded log resets `committed`.
     pub fn get_acknowledged(&self) -> Option<LogId> {
         self.acknowledged.min(self.committed)
+    }
+
+    /// Returns how many neutral entries end with `committed`, or fewer.
+    pub fn count_neutral_entries(&self) -> u64 {
+        (self.committed.zip(self.last_change_index)).map_or(0, |(committed, index)| {
+            committed.index.saturating_sub(index)
+        })
+    }
+
+    /// Returns the last entry up to `committed` that may change a response. It must be an established leader,
+    /// whose own first entry is not neutral.
+    pub fn get_last_committed_change(&self) -> Option<LogId> {
+        let LogId { leader_id, index } = self.committed?;
+        Some(LogId::new(leader_id, index - self.count_neutral_entries()))
     }
 
     /// Returns whether it is a leader that has committed an entry of its own term.

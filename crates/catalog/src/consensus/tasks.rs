@@ -28,6 +28,7 @@ impl Node {
         tokio::join!(
             self.run_release_probes(),
             self.run_monitor(),
+            self.run_lookahead(),
             self.run_supervisor(),
             self.run_recovery(),
             self.run_announcements(),

@@ -23,6 +23,7 @@ mod quota;
 mod records;
 mod references;
 mod resolve;
+mod response_effect;
 mod site;
 mod snapshot;
 mod sorted_map;
@@ -77,6 +78,7 @@ pub use records::{
 };
 pub use references::{ReferenceChanges, RetainedTrees};
 pub use resolve::{Listing, ListingChild, ListingEntry, Resolution, ResolvedFile};
+pub(crate) use response_effect::ResponseEffect;
 use versions::History;
 pub use versions::{HistoryExpiry, HistoryKey, Version, VersionRole};
 

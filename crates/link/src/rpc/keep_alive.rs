@@ -153,7 +153,7 @@ impl Future for ProgressSleep {
 
 /// Returns once `socket` has received no data for `duration`, and has sent none of a backlog. Other
 /// acknowledgements prove nothing, because the kernel of a paused process sends them too.
-async fn wait_for_silence(socket: Arc<OwnedFd>, duration: Duration) -> io::Result<()> {
+pub async fn wait_for_silence(socket: Arc<OwnedFd>, duration: Duration) -> io::Result<()> {
     let (mut previous, mut delay) = (get_tcp_info(&socket)?, duration);
     while !delay.is_zero() {
         let earliest_time = tokio::time::Instant::now() + delay;

@@ -25,8 +25,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
 pub use self::batch::BATCH_INTERVAL;
-pub use self::keep_alive::SilentRequest;
 use self::keep_alive::{PING_INTERVAL, PING_TIMEOUT, ProgressTimer};
+pub use self::keep_alive::{SilentRequest, wait_for_silence};
 pub use self::request_id::RequestId;
 pub use self::route::{Limits, Rejection, Route, Routes, Rpc};
 pub(crate) use self::server::RpcServer;

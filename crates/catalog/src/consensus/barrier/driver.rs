@@ -14,7 +14,7 @@ use super::{
     delay::select_slow_peers,
     pacing::Pacing,
     peer::Peer,
-    rule::{is_fresh, is_regionally_fresh},
+    rule::{has_fresh_responses, is_fresh, is_regionally_fresh},
 };
 use crate::{
     consensus::{
@@ -32,6 +32,8 @@ const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 const HEDGE_MARGIN: Duration = Duration::from_millis(3);
 /// How often all peers are asked again while a round remains unfinished.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// How often a round starts again, instead of timing out, while this origin applies a long commit.
+const MAX_RESTART_COUNT: u32 = 6;
 
 /// What a barrier must prove.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +58,9 @@ pub enum Verdict {
 #[derive(Clone, Copy)]
 pub struct LocalState<'a> {
     pub applied: Option<LogId>,
+    /// The last entry that the state for [`Scope::Responses`] stands for: `applied`, or the horizon of a
+    /// [lookahead](crate::consensus::storage::Lookahead), where the membership and the groups are the same.
+    pub horizon: Option<LogId>,
     pub membership: &'a Membership,
     pub read_groups: &'a ReadGroups,
     /// Sampled after every waiter so far was added.
@@ -90,6 +95,7 @@ struct Batch<Waiter> {
     waiters: Vec<Waiter>,
     /// The number of requests that the waiters stand for.
     request_count: usize,
+    restart_count: u32,
 }
 
 impl<Waiter> Default for Batch<Waiter> {
@@ -97,6 +103,7 @@ impl<Waiter> Default for Batch<Waiter> {
         Self {
             waiters: Vec::new(),
             request_count: 0,
+            restart_count: 0,
         }
     }
 }
@@ -449,12 +456,23 @@ impl<Waiter> Driver<Waiter> {
 
     fn handle_timers(&mut self, local: LocalState, now: Instant) {
         self.next_round.take_if(|round| round.time <= now);
-        while self
-            .rounds
-            .front()
-            .is_some_and(|round| self.get_deadline(round) <= now)
+        while let Some(round) =
+            (self.rounds.front()).filter(|round| self.get_deadline(round) <= now)
         {
-            self.finish_round(0, Verdict::TimedOut);
+            // The quorum is there, and this origin is applying the entries that the round needs. A new round
+            // keeps every proof younger than the timeout.
+            if local.horizon > local.applied
+                && round.batch.restart_count < MAX_RESTART_COUNT
+                && is_fresh(local.horizon, local.membership, &round.positions)
+            {
+                let Round {
+                    scope, mut batch, ..
+                } = self.rounds.pop_front().expect("it exists");
+                batch.restart_count += 1;
+                self.start_round(scope, batch, local, now);
+            } else {
+                self.finish_round(0, Verdict::TimedOut);
+            }
         }
         if self.get_hedge_time().is_some_and(|time| time <= now) {
             self.next_retry_time = now + RETRY_INTERVAL;
@@ -484,11 +502,11 @@ impl<Waiter> Driver<Waiter> {
     /// Returns the round's number of requests.
     fn finish_round(&mut self, index: usize, mut verdict: Verdict) -> usize {
         let round = self.rounds.remove(index).expect("the round exists");
-        if verdict == Verdict::ProvenByMajority {
-            self.lease_start_time = self.lease_start_time.max(Some(round.lease_start_time));
-            if round.is_regional && round.awaited_peers.is_some_and(|peers| peers.is_empty()) {
-                verdict = Verdict::ProvenByRegionalMajority;
-            }
+        if verdict == Verdict::ProvenByMajority
+            && round.is_regional
+            && round.awaited_peers.is_some_and(|peers| peers.is_empty())
+        {
+            verdict = Verdict::ProvenByRegionalMajority;
         }
         if !round.batch.waiters.is_empty() {
             (self.actions).push(Action::FinishRound(round.batch.waiters, verdict));
@@ -498,19 +516,29 @@ impl<Waiter> Driver<Waiter> {
 
     fn finish_rounds(&mut self, local: LocalState, now: Instant) {
         let (mut has_majority_proof, mut has_group_proof, mut request_count) = (false, false, 0);
-        let has_lease = self.has_valid_lease(local, now);
+        let (has_lease, mut has_response_proof) = (self.has_valid_lease(local, now), false);
         // A proof for one round holds for all earlier rounds.
         for index in (0..self.rounds.len()).rev() {
             let Round {
-                scope, positions, ..
+                scope,
+                positions,
+                lease_start_time,
+                ..
             } = &self.rounds[index];
             has_majority_proof =
                 has_majority_proof || is_fresh(local.applied, local.membership, positions);
+            has_response_proof = has_response_proof
+                || has_majority_proof
+                || has_fresh_responses(local.horizon, local.membership, positions);
             has_group_proof = has_group_proof
-                || has_lease && is_regionally_fresh(local.applied, local.read_groups, positions);
+                || has_lease && is_regionally_fresh(local.horizon, local.read_groups, positions);
+            // The `Prepare` of an eviction is not neutral, so either proof by a majority has seen it.
+            if has_response_proof {
+                self.lease_start_time = self.lease_start_time.max(Some(*lease_start_time));
+            }
             if has_group_proof && *scope == Scope::Responses {
                 request_count += self.finish_round(index, Verdict::ProvenByGroup);
-            } else if has_majority_proof {
+            } else if has_majority_proof || has_response_proof && *scope == Scope::Responses {
                 request_count += self.finish_round(index, Verdict::ProvenByMajority);
             }
         }
@@ -568,6 +596,7 @@ mod tests {
         });
         let local = LocalState {
             applied: None,
+            horizon: None,
             membership: &membership,
             read_groups: &read_groups,
             position,

@@ -15,7 +15,8 @@ pub const REPLY_LENGTH: usize = 128 + MESSAGE_TAG_LENGTH;
 
 /// Only a tag.
 pub type ProbeFrame = [u8; MESSAGE_TAG_LENGTH];
-/// A position and its `acknowledged` in postcard, padded with zeros.
+/// A position, its `acknowledged` and its count of neutral entries in postcard, padded with zeros. Release
+/// 0.5.0 sends no count, which reads as zero.
 pub type ReplyFrame = [u8; REPLY_LENGTH];
 
 pub fn seal_probe(cipher: &mut MessageCipher) -> ProbeFrame {
@@ -34,18 +35,22 @@ pub fn answer_probe(
     cipher.open_message(&mut probe)?;
     let (position, mut reply) = (sample_position(), [0; REPLY_LENGTH]);
     let payload = &mut reply[..REPLY_LENGTH - MESSAGE_TAG_LENGTH];
-    postcard::to_slice(&(position, position.acknowledged), payload)
-        .expect("a position has at most 124 bytes");
+    let neutral_count = u16::try_from(position.count_neutral_entries()).unwrap_or(u16::MAX);
+    postcard::to_slice(&(position, position.acknowledged, neutral_count), payload)
+        .expect("a position has at most 127 bytes");
     cipher.seal_message(&mut reply);
     METRICS.sent_bytes.inc_by(reply.len() as u64);
     Ok(reply)
 }
 
 pub fn open_reply(cipher: &mut MessageCipher, mut reply: ReplyFrame) -> io::Result<Position> {
-    let (position, acknowledged) = postcard::from_bytes(cipher.open_message(&mut reply)?)
-        .map_err(|error| io::Error::other(format!("malformed barrier reply: {error:?}")))?;
+    let (position, acknowledged, neutral_count): (Position, _, u16) =
+        postcard::from_bytes(cipher.open_message(&mut reply)?)
+            .map_err(|error| io::Error::other(format!("malformed barrier reply: {error:?}")))?;
     Ok(Position {
         acknowledged,
+        last_change_index: (position.committed)
+            .and_then(|committed| committed.index.checked_sub(neutral_count.into())),
         ..position
     })
 }
@@ -74,6 +79,7 @@ mod tests {
             last_log_id: create_log_id(0),
             committed: create_log_id(1),
             acknowledged: create_log_id(2),
+            last_change_index: Some(u64::MAX - 60_000),
         };
         let [mut requester, mut responder] = create_ciphers();
         let reply = answer_probe(&mut responder, seal_probe(&mut requester), || position).unwrap();

@@ -50,7 +50,7 @@ use super::{
     messages::PeerDelays,
     metrics::METRICS,
     position::{Position, SharedPosition},
-    storage::{Applied, StateStore},
+    storage::{Applied, Lookahead, StateStore, drop_in_background},
     transport::Transport,
     types::get_newest_members,
 };
@@ -75,7 +75,8 @@ pub struct Barrier {
 }
 
 struct State {
-    driver: Driver<oneshot::Sender<BarrierResult>>,
+    driver: Driver<(Scope, oneshot::Sender<BarrierResult>)>,
+    lookahead: Option<Lookahead>,
     sockets: Sockets,
     ownership: Ownership,
     next_estimation_time: Instant,
@@ -103,6 +104,7 @@ impl Barrier {
             reply_descriptor: sockets.clone_descriptor()?,
             state: Mutex::new(State {
                 driver: Driver::new(config.clone(), now),
+                lookahead: None,
                 sockets,
                 ownership: Ownership::default(),
                 next_estimation_time: now,
@@ -156,9 +158,19 @@ impl Barrier {
         let mut state = self.state.lock();
         state.is_closed = true;
         state.driver.clear();
+        state.lookahead = None;
         state.sockets.clear();
         state.ownership.release_handle();
         *self.next_round.lock() = None;
+    }
+
+    /// Handles get the state of `lookahead` until its horizon is applied.
+    pub fn set_lookahead(&self, lookahead: Option<Lookahead>) {
+        if lookahead.is_some() {
+            self.consensus_wakeup.notify_one();
+        }
+        let replaced = std::mem::replace(&mut self.state.lock().lookahead, lookahead);
+        replaced.into_iter().for_each(drop_in_background);
     }
 
     pub fn set_timeouts(&self, barrier_timeout: Duration, request_timeout: Duration) {
@@ -204,6 +216,7 @@ impl Barrier {
     fn sample_local_state<'a>(&self, applied: &'a Applied) -> LocalState<'a> {
         LocalState {
             applied: applied.progress.log_id,
+            horizon: applied.progress.log_id,
             membership: applied.progress.membership.membership(),
             read_groups: applied.catalog.get_read_groups(),
             position: *self.position.lock(),
@@ -236,7 +249,7 @@ impl Barrier {
             let was_handle_owner = ownership.is_handle_owner();
             let is_batching =
                 (driver.get_next_round()).is_some_and(|round| Instant::now() < round.time);
-            driver.add_waiter(scope, waiter, request_count);
+            driver.add_waiter(scope, (scope, waiter), request_count);
             // A handle's barriers may overtake those of the other scope, which no handle starts.
             let waiter_count = match driver.count_waiters(Scope::Log) {
                 0 => driver.count_waiters(Scope::Responses),
@@ -255,6 +268,7 @@ impl Barrier {
     fn run_driver(&self, mut state: MutexGuard<State>) -> Option<Instant> {
         let State {
             driver,
+            lookahead,
             sockets,
             next_estimation_time,
             clocks,
@@ -268,7 +282,15 @@ impl Barrier {
             driver.handle_reply(peer, sequence, position, now)
         });
         let mut finished_rounds = Vec::new();
-        for action in driver.run(self.sample_local_state(&applied), now) {
+        let (mut local, mut response_state) = (self.sample_local_state(&applied), None);
+        if let Some(lookahead) = lookahead
+            && Some(lookahead.horizon) > local.applied
+            && !self.store.is_apply_blocked()
+        {
+            local.horizon = Some(lookahead.horizon);
+            response_state = Some(lookahead.applied.clone());
+        }
+        for action in driver.run(local, now) {
             match action {
                 Action::SendProbe { peer, sequence } => sockets.send_probe(peer, sequence),
                 Action::Reconnect { peer } => sockets.close_connection(peer),
@@ -295,8 +317,12 @@ impl Barrier {
                 }
                 Verdict::TimedOut => METRICS.barrier_timeouts.inc(),
             }
-            for waiter in waiters {
-                let _ = waiter.send((verdict != Verdict::TimedOut).then(|| applied.clone()));
+            for (scope, waiter) in waiters {
+                let state = response_state
+                    .as_ref()
+                    .filter(|_| scope == Scope::Responses);
+                let state = state.unwrap_or(&applied);
+                let _ = waiter.send((verdict != Verdict::TimedOut).then(|| state.clone()));
             }
         }
         wake_time

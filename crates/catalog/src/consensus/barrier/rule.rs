@@ -17,6 +17,30 @@ use crate::{
 /// - A leader has released no later entry, and a quorum has accepted no later leader. This does not
 ///   wait for writes in progress.
 pub fn is_fresh(applied: Option<LogId>, membership: &Membership, positions: &[Position]) -> bool {
+    has_proof(applied, membership, positions, |leader| leader.committed)
+}
+
+/// Like [`is_fresh`], but the leader may have released later entries that are neutral. A change of the
+/// membership is not neutral.
+pub fn has_fresh_responses(
+    applied: Option<LogId>,
+    membership: &Membership,
+    positions: &[Position],
+) -> bool {
+    has_proof(
+        applied,
+        membership,
+        positions,
+        Position::get_last_committed_change,
+    )
+}
+
+fn has_proof(
+    applied: Option<LogId>,
+    membership: &Membership,
+    positions: &[Position],
+    get_required_entry: impl Fn(&Position) -> Option<LogId>,
+) -> bool {
     let has_quorum = |is_counted: &dyn Fn(&Position) -> bool| {
         is_quorum(membership.get_joint_config(), |voter| {
             positions
@@ -27,7 +51,7 @@ pub fn is_fresh(applied: Option<LogId>, membership: &Membership, positions: &[Po
     has_quorum(&|position| position.last_log_id.max(position.committed) <= applied)
         || positions.iter().any(|leader| {
             leader.is_established_leader()
-                && leader.committed <= applied
+                && get_required_entry(leader) <= applied
                 && has_quorum(&|position| position.vote <= leader.vote)
         })
 }

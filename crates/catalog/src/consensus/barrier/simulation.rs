@@ -37,6 +37,7 @@ enum Message {
 }
 
 struct Call {
+    scope: Scope,
     start_time: Instant,
     /// The state must include this entry.
     required_index: usize,
@@ -51,6 +52,10 @@ struct Simulation {
     /// The last entry that changed responses.
     change_index: usize,
     applied_index: usize,
+    /// That of a lookahead, if it exceeds `applied_index`.
+    horizon_index: usize,
+    /// Whether origin 1 reports that it leads, and `change_index`.
+    has_leader: bool,
     /// The last index of each origin's log, which it reports as committed too.
     last_indexes: [usize; 6],
     silent_origins: BTreeSet<usize>,
@@ -78,7 +83,7 @@ fn create_log_id(index: usize) -> Option<LogId> {
     Some(LogId::new(
         LeaderId {
             term: 1,
-            node_id: 9,
+            node_id: 1,
         },
         index as u64,
     ))
@@ -92,6 +97,7 @@ fn create_position(origin: usize, last_indexes: &[usize]) -> Position {
         last_log_id: log_id,
         committed: log_id,
         acknowledged: log_id,
+        last_change_index: None,
     }
 }
 
@@ -131,6 +137,7 @@ impl Simulation {
         let mut driver = Driver::new(ConsensusConfig::default(), now);
         let local = LocalState {
             applied: create_log_id(0),
+            horizon: create_log_id(0),
             membership: &membership,
             read_groups: &read_groups,
             position: create_position(0, &[0]),
@@ -143,6 +150,8 @@ impl Simulation {
             log: vec![read_groups],
             change_index: 0,
             applied_index: 0,
+            horizon_index: 0,
+            has_leader: false,
             last_indexes: [0; 6],
             silent_origins: BTreeSet::new(),
             uncommitted_origins: BTreeSet::new(),
@@ -176,6 +185,7 @@ impl Simulation {
     fn run_driver(&mut self) {
         let local = LocalState {
             applied: create_log_id(self.applied_index),
+            horizon: create_log_id(self.applied_index.max(self.horizon_index)),
             membership: &self.membership,
             read_groups: &self.log[self.applied_index],
             position: create_position(0, &self.last_indexes),
@@ -192,7 +202,9 @@ impl Simulation {
                     for call in calls {
                         assert!(
                             verdict == Verdict::TimedOut
-                                || self.applied_index >= call.required_index,
+                                || self.applied_index >= call.required_index
+                                || call.scope == Scope::Responses
+                                    && self.horizon_index >= call.required_index,
                             "stale read"
                         );
                         self.results.push((self.now - call.start_time, verdict));
@@ -226,6 +238,10 @@ impl Simulation {
                         if self.uncommitted_origins.contains(&origin) {
                             position.last_log_id = create_log_id(self.last_indexes[origin] + 1);
                         }
+                        if self.has_leader && origin == 1 {
+                            position.vote = position.committed.map(|log_id| log_id.leader_id);
+                            position.last_change_index = Some(self.change_index as u64);
+                        }
                         self.send_message(origin, Message::Reply(sequence, position));
                     }
                     Message::Reply(sequence, position) => {
@@ -248,6 +264,7 @@ impl Simulation {
         self.driver.add_waiter(
             scope,
             Call {
+                scope,
                 start_time: self.now,
                 required_index,
             },
@@ -485,4 +502,41 @@ fn no_call_is_stale_or_lost_under_random_changes_and_partitions() {
             "no round ended with {verdict:?}"
         );
     }
+}
+
+/// H621.
+#[test]
+fn requests_pass_neutral_entries_that_have_not_arrived() {
+    let mut simulation = Simulation::start(GroupLayout::default());
+    simulation.has_leader = true;
+    simulation.commit_command(ReadGroupCommand::Abort(0), 1..5);
+    let (_, verdicts) = simulation.measure_calls(Scope::Responses);
+    assert_eq!(verdicts, [Verdict::ProvenByMajority]);
+    assert_eq!(simulation.measure_calls(Scope::Log).1, [Verdict::TimedOut]);
+    simulation.change_index = 1;
+    simulation.commit_command(ReadGroupCommand::Abort(0), 1..5);
+    let (_, verdicts) = simulation.measure_calls(Scope::Responses);
+    assert_eq!(verdicts, [Verdict::TimedOut]);
+}
+
+/// H631.
+#[test]
+fn only_requests_pass_a_commit_that_is_being_applied() {
+    let mut simulation = Simulation::start(GroupLayout::default());
+    simulation.commit_command(ReadGroupCommand::Abort(0), 0..5);
+    (simulation.change_index, simulation.horizon_index) = (1, 1);
+    simulation.start_call(Scope::Log);
+    let (duration, verdicts) = simulation.measure_calls(Scope::Responses);
+    assert_eq!(verdicts, [Verdict::ProvenByMajority]);
+    assert!(duration <= MAJORITY_ROUND_TRIP + BATCHING_DELAY);
+    simulation.advance_time(500 * MILLISECOND);
+    simulation.apply_entries(1);
+    let (_, verdicts): (Vec<_>, Vec<_>) = simulation.results.drain(..).unzip();
+    assert_eq!(verdicts, [Verdict::ProvenByMajority]);
+
+    simulation.commit_command(ReadGroupCommand::Abort(0), 0..5);
+    simulation.horizon_index = 2;
+    simulation.start_call(Scope::Log);
+    simulation.advance_time(11_000 * MILLISECOND);
+    assert!(matches!(simulation.results[..], [(_, Verdict::TimedOut)]));
 }

@@ -1,5 +1,6 @@
 //! Requests that only the leader can execute, and their forwarding from other origins.
 
+mod flow_control;
 mod log_space;
 mod preview;
 mod quorum_loss;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use splitkey_link::{Endpoint, rpc::RequestId};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::flow_control::FlowControl;
 use super::{
     config::COMMIT_TIMEOUT,
     encoding::decode_message,
@@ -175,8 +177,8 @@ impl Node {
             LeaderRequest::PrepareAndPropose { command, .. } => Some(command.clone()),
             _ => None,
         };
-        let _guard = match command {
-            Some(command) => match self.preview_command(&raft, &command).await {
+        let _guard = match &command {
+            Some(command) => match self.preview_command(&raft, command).await {
                 Ok(guard) => guard,
                 Err(reply) => return reply,
             },
@@ -184,6 +186,11 @@ impl Node {
         };
         let (id, change) = match request {
             LeaderRequest::Propose(proposal) => {
+                let (command, length) = (command.expect("it is decoded"), proposal.command.len());
+                let _guards = match command.needs_prepare() {
+                    true => (Some(self.admit_change(&raft).await), None),
+                    false => (None, self.admit_command(&raft, &command, length).await),
+                };
                 return self.write_if_space_remains(&raft, &metrics, proposal).await;
             }
             LeaderRequest::PrepareAndPropose {

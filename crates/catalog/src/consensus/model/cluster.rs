@@ -159,6 +159,7 @@ impl Origin {
         };
         Position {
             acknowledged: None,
+            last_change_index: None,
             node_id: convert_id(self.id),
             vote: Some(convert_vote(self.disk.vote)),
             last_log_id: get_last_log_id(&self.disk.log),

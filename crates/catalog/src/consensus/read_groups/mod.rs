@@ -245,6 +245,7 @@ impl Node {
             })
             .await?;
             let _guard = self.change_lock.lock().await;
+            let _admission = self.admit_change(raft).await;
             let number = self.prepare_change(raft, &exemption).await?;
             let command = ReadGroupCommand::Commit(number, Box::new(create_command()));
             Ok(write_proposal(raft, Proposal::new(&command.into(), voters_version)).await)

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OnceCell, oneshot},
+    sync::{OnceCell, RwLockReadGuard, oneshot},
     task::JoinHandle,
 };
 
@@ -45,6 +45,7 @@ struct Round {
 pub(super) struct OwnedChange<'a> {
     tracker: &'a ChangeTracker,
     number: u64,
+    _admission: RwLockReadGuard<'a, ()>,
 }
 
 impl OwnedChange<'_> {
@@ -190,14 +191,20 @@ impl Node {
         paths: SubtreeSet,
     ) -> Result<OwnedChange<'_>, PrepareError> {
         self.check_silent_groups(|_| true).await?;
+        let admission = self.admit_change(raft).await;
         let prepare = OpenChangeCommand::Prepare(paths.into());
         let number = self.write_group_command(raft, prepare).await?;
         let tracker = &self.change_tracker;
         tracker.owned_numbers.lock().insert(number);
-        let change = OwnedChange { tracker, number };
+        let change = OwnedChange {
+            tracker,
+            number,
+            _admission: admission,
+        };
         let round = self.join_round(number).ok_or(PrepareError::NotLeader)?;
         let silent = (round.silent_regions)
             .get_or_init(async || {
+                self.wait_for_short_backlogs(raft).await;
                 tokio::time::sleep(APPLY_TIME).await;
                 self.list_silent_groups(&round.applied, |_| true).await
             })

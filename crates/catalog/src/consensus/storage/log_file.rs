@@ -115,6 +115,13 @@ impl LogContent {
             .map_or(0, |offset| self.get_end_offset() - offset)
     }
 
+    pub fn find_suffix_start(&self, length: u64) -> u64 {
+        let end_offset = self.get_end_offset();
+        let entry_count = (self.offsets).partition_point(|offset| end_offset - offset > length);
+        let next_index = self.get_last_log_id().map_or(0, |log_id| log_id.index + 1);
+        (self.entries.get(entry_count)).map_or(next_index, |entry| entry.log_id.index)
+    }
+
     pub fn to_records(&self) -> Vec<Record> {
         let entries = self.entries.iter().cloned().map(Record::Entry);
         [Record::Metadata(self.metadata)]

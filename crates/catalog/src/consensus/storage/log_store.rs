@@ -14,20 +14,23 @@ use openraft::{
     type_config::TypeConfigExt,
 };
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
     directory::Directory,
     log_file::{DiskCondition, LogContent, LogFile, Metadata, Record, estimate_length},
     log_writer::{LogWriter, WriteRequest},
+    pending_entries::{Lookahead, PendingEntries, classify_entry},
+    state_machine::Applied,
 };
 use crate::consensus::{
     position::SharedPosition,
     types::{Entry, LogHistory, LogId, Membership, TERMS_PER_EPOCH, Types, Vote, get_epoch},
 };
 
-/// An AppendEntries request takes no further entry once it has this many bytes.
-const REPLICATION_BATCH_LENGTH: u64 = 2 << 20;
+/// An AppendEntries request takes no further entry once it has this many bytes. A follower sees no
+/// entry of a request before it has all, and a failed connection discards the request in transit.
+const REPLICATION_BATCH_LENGTH: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub struct LogStore(Arc<Mutex<Log>>);
@@ -41,6 +44,9 @@ struct Log {
     /// which receives no other catalog leaves the files for the next one to read.
     deferred_requests: Vec<WriteRequest>,
     durable_log_id: Arc<Mutex<Option<LogId>>>,
+    pending_entries: PendingEntries,
+    /// The last entry that Raft has passed to the state machine.
+    committed: watch::Sender<Option<LogId>>,
 }
 
 impl Log {
@@ -88,6 +94,8 @@ impl LogStore {
             writer: None,
             deferred_requests: Vec::new(),
             durable_log_id: Arc::default(),
+            pending_entries: PendingEntries::default(),
+            committed: watch::Sender::default(),
         };
         Self(Arc::new(Mutex::new(log)))
     }
@@ -178,6 +186,29 @@ impl LogStore {
 
     pub fn estimate_length_from(&self, index: u64) -> u64 {
         self.0.lock().content.estimate_length_from(index)
+    }
+
+    /// Returns the lowest index from which the log has at most `length` bytes.
+    pub fn find_suffix_start(&self, length: u64) -> u64 {
+        self.0.lock().content.find_suffix_start(length)
+    }
+
+    pub fn subscribe_committed(&self) -> watch::Receiver<Option<LogId>> {
+        self.0.lock().committed.subscribe()
+    }
+
+    /// Also forgets the effects of the entries that `applied` has.
+    pub fn build_lookahead(
+        &self,
+        applied: &Applied,
+        committed: Option<LogId>,
+    ) -> Option<Lookahead> {
+        let entries = &mut self.0.lock().pending_entries;
+        entries.remove_applied_entries(applied.progress.log_id);
+        entries.build_lookahead(
+            applied,
+            committed.filter(|_| committed > applied.progress.log_id)?,
+        )
     }
 
     /// Returns whether `update` changed anything. The change is durable after [`Self::flush`].
@@ -346,9 +377,23 @@ impl RaftLogStorage<Types> for LogStore {
         entries: Entries,
         callback: IOFlushed<Types>,
     ) -> io::Result<()> {
+        let entries = Vec::from_iter(entries);
+        let effects = Vec::from_iter(entries.iter().map(classify_entry));
         let mut log = self.0.lock();
+        for (entry, effect) in entries.iter().zip(effects) {
+            if !effect.is_neutral() {
+                log.position.lock().last_change_index = Some(entry.log_id.index);
+            }
+            log.pending_entries.insert_entry(entry.log_id, effect);
+        }
         log.append_records(entries.into_iter().map(Record::Entry).collect());
         log.request_notification(callback);
+        Ok(())
+    }
+
+    /// Writes nothing, so a new incarnation learns of commits only from a leader.
+    async fn save_committed(&mut self, log_id: Option<LogId>) -> io::Result<()> {
+        self.0.lock().committed.send_replace(log_id);
         Ok(())
     }
 

@@ -7,6 +7,7 @@ mod log_file;
 mod log_store;
 mod log_writer;
 mod page_stores;
+mod pending_entries;
 mod restore_directory;
 mod snapshot_file;
 mod state_machine;
@@ -30,8 +31,10 @@ pub use self::{
     blob_index::{BlobIndex, ReleasedBlobs, RetainedBlobs},
     log_file::DiskCondition,
     log_store::LogStore,
+    pending_entries::Lookahead,
     restore_directory::RestoreDirectory,
     snapshot_file::{SnapshotContent, read_snapshot, write_snapshot},
+    state_machine::drop_in_background,
     state_machine::{Applied, MIN_PERIODIC_SAVE_INTERVAL, Progress, StateMachine, StateStore},
 };
 use self::{

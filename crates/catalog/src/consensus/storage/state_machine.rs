@@ -482,7 +482,7 @@ impl StateStore {
 }
 
 /// Freeing the last reference to a large catalog takes longer than an election timeout.
-fn drop_in_background(value: impl Send + 'static) {
+pub fn drop_in_background(value: impl Send + 'static) {
     spawn_blocking(move || drop(value));
 }
 

@@ -21,6 +21,7 @@ mod limits;
 mod lineage;
 mod lost_pages;
 mod quotas;
+mod response_effects;
 mod scopes;
 mod snapshots;
 mod withheld_dates;

@@ -1,0 +1,36 @@
+# Large publishes and unrelated requests
+
+## Problem
+
+A read barrier needed every committed entry, so two costs of a large publish reached every request:
+
+- **Transfer** ([H621](bugs/h621-large-publish-stalls-distant-region.md)). A million changes are about 100 MB of `Stage` entries. The near majority commits them at the speed of its own network, and a distant origin falls behind.
+- **Application** ([H631](bugs/h631-large-commit-stalls-requests.md)). The commit merges each change of an existing directory, about a second for a million.
+
+## Options
+
+None was built but the chosen ones, and those were measured only together.
+
+| Option | Verdict |
+|---|---|
+| Merge outside the state machine, and adopt the result | Any other commit in that second spoils it, and every origin would have to start before the commit's time is known |
+| A faster merge | Still linear, and format 7 fixes its result |
+| Answer from the state before the commit, with its paths as an open change (chosen) | Regions already have that check in each request. It needs no message and no replicated state |
+| Send the changed paths with the acknowledgement | The partner would need them in a barrier's reply of 128 bytes, and those paths would get 503 until the backlog had arrived |
+| Acknowledge a `Prepare` only after applying it | The partner has its own connection and may lag further. It does nothing for an origin without a group |
+| The leader waits for the members' logs (chosen) | It only delays, so no proof depends on it, and it also protects members of release 0.5.0 |
+| Only wait before the commit, without a window | A small publish would wait for the whole 100 MB, and the log is purged at 32 MiB |
+| A barrier passes the entries that change no response (chosen) | Without a group, even a backlog of 2 MiB would delay every request |
+
+## Design
+
+`ResponseEffect` classifies each entry when it is appended, from its command alone. Whatever it does not list is site-wide, and nothing passes that.
+
+- **Lookahead.** If committed entries stay unapplied for 5 ms, the relay's barriers count them as applied and return the earlier state, with their paths as open changes. A commit's paths are its draft's, or its
+  publication's prefix while a batch is pending too. Without the 5 ms, a request for the paths of a small commit would often need a second barrier.
+- **Affected requests** take a barrier for the whole log, as with regions. It starts again instead of timing out while only the local application is missing. The first version extended its deadline; a
+  review (a model) noted that a response could then start from a proof of any age. An origin that applies nothing for 10 s, or lacks a page, has no lookahead, so that edges leave it.
+- **Neutral entries.** The leader's reply says how many entries at the end of its committed log change no response. The count takes the reply's zero padding, so release 0.5.0 sends 0 and ignores it.
+  That proof also renews a lease, because an eviction's `Prepare` is not neutral.
+- **Flow control.** A command over 32 KiB waits until each member lacks at most 2 MiB, and a change of responses until each lacks at most 32 KiB. A large batch waits up to a second for the changes
+  in progress, or it would refill the window ahead of their commits. Progress is read from the member's log in memory, so a full disk delays no publish.
