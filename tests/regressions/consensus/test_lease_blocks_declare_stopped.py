@@ -18,7 +18,7 @@ from regressions.support.fleet_cluster import FleetCluster
 SETTINGS = [] if IS_CONTROL else ["consensus.read_group_lease=5m"]
 
 
-@pytest.mark.bug("H638", xfail=True)
+@pytest.mark.bug("H638")
 def test_lease_blocks_declare_stopped():
     with FleetCluster(6, 1, 3, SETTINGS) as cluster:
         cluster.wait_for_read_groups()

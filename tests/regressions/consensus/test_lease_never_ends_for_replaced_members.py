@@ -18,7 +18,7 @@ from regressions.support.fleet_cluster import FleetCluster
 from regressions.support.waiting import wait_until
 
 
-@pytest.mark.bug("B624", xfail=True)
+@pytest.mark.bug("B624")
 def test_lease_never_ends_for_replaced_members():
     with FleetCluster(8, 1, 2, ["consensus.read_group_lease=2s"]) as cluster:
         cluster.wait_for_read_groups()

@@ -21,8 +21,8 @@ from regressions.support.waiting import wait_until
 REGION = "region-1" if IS_CONTROL else "region-0"
 
 
-@pytest.mark.bug("H636", xfail=True)
-@pytest.mark.bug("H636", "--lease", xfail=True)
+@pytest.mark.bug("H636")
+@pytest.mark.bug("H636", "--lease")
 def test_one_region_gets_majority_of_votes():
     has_lease = "--lease" in ARGUMENTS
     with FleetCluster(8, 1, 3, ["consensus.read_group_lease=5s"] if has_lease else []) as cluster:

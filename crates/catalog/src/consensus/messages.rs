@@ -51,6 +51,8 @@ pub enum Request {
     GetState,
     /// Succeeds if the origin's disk has the log up to this entry. Since catalog format 8.
     CheckDurability(Option<LogId>),
+    /// Returns the names of the members that answer the origin. Since catalog format 8.
+    ListReachableMembers,
 }
 
 /// Keeps the index of a variant that no supported release sends.

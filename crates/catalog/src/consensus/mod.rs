@@ -39,6 +39,7 @@ mod lookahead;
 mod membership;
 mod outdated_origins;
 mod page_maintenance;
+mod partial_partitions;
 mod read_groups;
 mod recovery;
 mod replacement;

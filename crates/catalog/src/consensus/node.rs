@@ -66,6 +66,10 @@ pub struct Node {
     pub flow_control: super::leader::FlowControl,
     /// The read groups that did not acknowledge this leader's last `Prepare`.
     pub silent_regions: Mutex<BTreeSet<String>>,
+    /// Has a receiver for each `declare-stopped` that waits for `change_lock`.
+    pub waiting_declarations: watch::Sender<()>,
+    /// What this origin has learned as the leader.
+    pub origin_regions: Mutex<super::membership::plan::OriginRegions>,
     pub position: SharedPosition,
     pub silence_probes: SilenceProbes,
     pub verdicts: Mutex<Verdicts>,
@@ -119,6 +123,8 @@ impl Node {
             change_tracker: Default::default(),
             flow_control: Default::default(),
             silent_regions: Mutex::default(),
+            waiting_declarations: watch::Sender::default(),
+            origin_regions: Mutex::default(),
             verdicts: Mutex::default(),
             view: watch::Sender::default(),
             blob_check: OnceLock::new(),

@@ -126,6 +126,9 @@ impl Node {
                     let result = timeout(self.transport.get_request_timeout() / 2, write).await;
                     send_reply(output, result.map_err(Into::into)).await?
                 }
+                Request::ListReachableMembers => {
+                    send_reply(output, Ok(self.list_reachable_members().await)).await?
+                }
                 Request::ToLeader(request) => {
                     send_reply(output, Ok(self.handle_leader_request(request).await)).await?
                 }

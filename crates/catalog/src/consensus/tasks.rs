@@ -41,6 +41,7 @@ impl Node {
             self.run_replacement_expiry(),
             self.run_read_groups(),
             self.run_leader_placement(),
+            self.run_partition_checks(),
             self.run_delay_reports(),
             self.run_slow_origin_checks(),
             self.run_reachability_checks(),

@@ -31,7 +31,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the leader changed")]
-struct LeaderChanged;
+pub struct LeaderChanged;
 
 #[derive(Serialize, Deserialize)]
 pub enum LeaderReply {

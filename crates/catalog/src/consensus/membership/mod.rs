@@ -28,6 +28,8 @@ use crate::state::FormatVersion;
 /// A learner that is more entries behind the leader than this is not promoted.
 const MAX_PROMOTION_LAG: u64 = 64;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a failed change of the voters, no vote moves between healthy origins for this long.
+const SPREADING_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Admission {
@@ -230,12 +232,17 @@ impl Node {
     }
 
     pub async fn run_promotion(&self) {
+        let mut spreading_time = Instant::now();
         loop {
             if let Some((raft, metrics)) = self.get_leadership() {
-                match self.change_voters(&raft, &metrics).await {
+                let may_spread = Instant::now() >= spreading_time;
+                match self.change_voters(&raft, &metrics, may_spread).await {
                     Ok(true) => continue,
                     Ok(false) => {}
-                    Err(error) => tracing::debug!("voters not changed: {error:#}"),
+                    Err(error) => {
+                        tracing::debug!("voters not changed: {error:#}");
+                        spreading_time = Instant::now() + SPREADING_RETRY_INTERVAL;
+                    }
                 }
             }
             self.wait_for_tick().await;
@@ -271,6 +278,7 @@ impl Node {
         &self,
         metrics: &RaftMetrics,
         leaving_name: Option<&str>,
+        may_spread: bool,
     ) -> Option<Membership> {
         let (current, mut unwritable_ids) = (metrics.membership_config.membership(), Vec::new());
         'plan: loop {
@@ -278,7 +286,14 @@ impl Node {
                 true => Health::Behind,
                 false => self.get_health(metrics, node_id, self.config.voter_replacement_timeout),
             };
-            let next = plan_voter_change(current, leaving_name, get_health)?;
+            let regions = self.origin_regions.lock().clone();
+            let next = plan_voter_change(
+                current,
+                leaving_name,
+                &regions,
+                may_spread.then_some(metrics.id),
+                get_health,
+            )?;
             for node_id in Vec::from_iter(next.voter_ids()) {
                 if current.voter_ids().all(|voter| voter != node_id)
                     && !self.has_durable_log(metrics, node_id).await
@@ -292,11 +307,19 @@ impl Node {
     }
 
     /// Takes one step toward the best voters. Returns whether there was one to take.
-    async fn change_voters(&self, raft: &Raft, metrics: &RaftMetrics) -> anyhow::Result<bool> {
+    async fn change_voters(
+        &self,
+        raft: &Raft,
+        metrics: &RaftMetrics,
+        may_spread: bool,
+    ) -> anyhow::Result<bool> {
         let current = metrics.membership_config.membership();
         let leaving_origin = self.leaving_origin.lock().clone();
         let leaving_name = leaving_origin.as_ref().map(|(name, _)| name.as_str());
-        let Some(next) = self.plan_durable_voters(metrics, leaving_name).await else {
+        let Some(next) = self
+            .plan_durable_voters(metrics, leaving_name, may_spread)
+            .await
+        else {
             if current.voter_ids().all(|voter| voter != metrics.id) {
                 self.transfer_leadership().await;
             }

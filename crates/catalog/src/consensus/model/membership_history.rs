@@ -344,6 +344,29 @@ fn plan_with_reported_voters(reports: &Reports) -> Result<Plan, RecoveryError> {
     plan_recovery(reports, &options)
 }
 
+/// A defective rule (H800): it waits for the voters of the newest reported membership only, if they all have
+/// intact disks and report that membership.
+fn plan_with_agreeing_voters(reports: &Reports) -> Result<Plan, RecoveryError> {
+    let silent = match plan_with_shipped_rule(reports) {
+        Err(RecoveryError::Unreachable(silent)) => silent,
+        result => return result,
+    };
+    let (_, newest) = find_newest_report(reports).unwrap();
+    let members = get_newest_members(&newest.membership);
+    let is_learner = |name: &String| members.contains_key(name.as_str()) && !newest.is_voter(name);
+    let agrees = |report: &Report| {
+        report.condition == DiskCondition::Intact && report.last_log_id == newest.last_log_id
+    };
+    if !silent.iter().all(is_learner) || !reports.values().all(agrees) {
+        return Err(RecoveryError::Unreachable(silent));
+    }
+    let options = RecoveryOverride {
+        lost_origins: silent.into_iter().collect(),
+        accept_data_loss: false,
+    };
+    plan_recovery(reports, &options)
+}
+
 const GROWTH: HistoryModel = HistoryModel {
     make_plan: plan_with_shipped_rule,
     origin_count: 5,
@@ -397,4 +420,15 @@ fn waiting_only_for_the_reported_voters_loses_entries() {
         println!("{steps:?}");
         assert_eq!(name, super::NO_LOSS);
     }
+}
+
+#[test]
+fn recovering_without_a_silent_learner_loses_entries() {
+    let (name, steps) = find_violation(HistoryModel {
+        make_plan: plan_with_agreeing_voters,
+        ..REPLACEMENT
+    })
+    .expect("the model must find a lost entry");
+    println!("{steps:?}");
+    assert_eq!(name, super::NO_LOSS);
 }

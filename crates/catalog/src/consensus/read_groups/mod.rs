@@ -16,10 +16,10 @@ use splitkey_link::rpc::RequestId;
 use tokio::time::{Instant, timeout};
 
 pub use self::open_changes::{ChangeTracker, PreparedCommit};
-use self::plan::{Candidate, plan_layout};
+use self::plan::{Candidate, list_evicted_groups, plan_layout};
 use super::{
     errors::ProposeError,
-    leader::{LeaderReply, write_proposal},
+    leader::{LeaderChanged, LeaderReply, write_proposal},
     membership::plan::Health,
     messages::Request,
     metrics::METRICS,
@@ -42,7 +42,8 @@ enum Exemption<'a> {
     None,
     /// An operator has declared their members stopped.
     Stopped(&'a Regions),
-    /// If they are silent, the change waits until they answer or their leases have ended.
+    /// If they are silent, the change waits until they answer or their leases have ended. It gives way to an
+    /// operator's declaration.
     Evicted(&'a Regions),
 }
 
@@ -205,25 +206,34 @@ impl Node {
         let is_asked = |region: &String| !matches!(exemption, Exemption::Stopped(stopped) if stopped.contains(region));
         let silent = self.list_silent_groups(&applied, is_asked).await;
         self.silent_regions.lock().extend(silent.clone());
-        match (exemption, read_groups.get_layout().lease) {
-            _ if silent.is_empty() => {}
+        let is_acknowledged = match (exemption, read_groups.get_layout().lease) {
+            _ if silent.is_empty() => true,
             // Every majority barrier that starts from now on sees the `Prepare`.
             (Exemption::Evicted(evicted), Some(lease)) if silent.is_subset(evicted) => {
                 let wait_for_groups = async {
-                    let mut silent = silent;
+                    let mut silent = silent.clone();
                     while !silent.is_empty() {
                         let is_asked = |region: &String| silent.contains(region);
                         silent = self.list_silent_groups(&applied, is_asked).await;
                     }
                 };
-                let _ = timeout(lease.mul_f64(LEASE_WAIT_FACTOR), wait_for_groups).await;
+                let wait_for_declaration = async {
+                    while self.waiting_declarations.receiver_count() == 0 {
+                        self.wait_for_tick().await;
+                    }
+                };
+                tokio::select! {
+                    _ = timeout(lease.mul_f64(LEASE_WAIT_FACTOR), wait_for_groups) => true,
+                    () = wait_for_declaration => false,
+                }
             }
-            _ => {
-                self.write_group_command(raft, ReadGroupCommand::Abort(number))
-                    .await?;
-                let cause = describe_silent_groups(read_groups.get_layout(), &silent);
-                return Err(PrepareError::Refused(cause));
-            }
+            _ => false,
+        };
+        if !is_acknowledged {
+            self.write_group_command(raft, ReadGroupCommand::Abort(number))
+                .await?;
+            let cause = describe_silent_groups(read_groups.get_layout(), &silent);
+            return Err(PrepareError::Refused(cause));
         }
         Ok(number)
     }
@@ -244,7 +254,11 @@ impl Node {
                 }
             })
             .await?;
+            let declaration =
+                matches!(exemption, Exemption::Stopped(regions) if !regions.is_empty())
+                    .then(|| self.waiting_declarations.subscribe());
             let _guard = self.change_lock.lock().await;
+            drop(declaration);
             let _admission = self.admit_change(raft).await;
             let number = self.prepare_change(raft, &exemption).await?;
             let command = ReadGroupCommand::Commit(number, Box::new(create_command()));
@@ -292,7 +306,7 @@ impl Node {
             LeaderReply::Finished(Err(ProposeError::NotCommitted(cause))) => bail!(cause),
             LeaderReply::Finished(Err(error)) => bail!(error),
             LeaderReply::Finished(Ok(None)) | LeaderReply::NotLeader => {
-                bail!(PrepareError::NotLeader)
+                bail!(LeaderChanged)
             }
         }
         let regions = Vec::from_iter(self.copy_layout().groups.into_keys()).join(",");
@@ -426,7 +440,11 @@ impl Node {
         let caught_up = candidates
             .iter()
             .filter(|candidate| candidate.health == Health::CaughtUp);
-        regions.extend(caught_up.map(|candidate| (candidate.node_id, candidate.region.clone())));
+        for candidate in caught_up {
+            regions.insert(candidate.node_id, candidate.region.clone());
+            let name = candidate.endpoint.name.clone();
+            (self.origin_regions.lock()).insert(name, candidate.region.clone());
+        }
 
         let current = self.copy_layout();
         let next = plan_layout(&current, candidates, self.config.read_group_lease);
@@ -437,11 +455,7 @@ impl Node {
                 .await
                 .context("publishes fail");
         }
-        let dissolved = current
-            .groups
-            .keys()
-            .filter(|region| !next.groups.contains_key(*region));
-        let evicted = Regions::from_iter(dissolved.filter(|_| current.lease.is_some()).cloned());
+        let evicted = list_evicted_groups(&current, &next);
         // An operator may have dissolved a group since `next` was planned.
         let create_layout = || {
             Some(self.copy_layout())

@@ -1,6 +1,6 @@
 //! Chooses the read groups. No I/O.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use splitkey_link::Endpoint;
 
@@ -66,4 +66,16 @@ pub fn plan_layout(
         .retain(|_, members| members.len() >= MIN_GROUP_SIZE);
     next.lease = lease.filter(|_| !next.groups.is_empty());
     next
+}
+
+/// Returns the regions whose group has a lease, and no origin in that region's `next` group.
+pub fn list_evicted_groups(current: &GroupLayout, next: &GroupLayout) -> BTreeSet<String> {
+    let evicted = current.groups.iter().filter(|(region, members)| {
+        let mut successors = next.groups.get(*region).into_iter().flatten();
+        current.lease.is_some()
+            && !successors.any(|successor| {
+                (members.iter()).any(|member| member.endpoint.name == successor.endpoint.name)
+            })
+    });
+    evicted.map(|(region, _)| region.clone()).collect()
 }
