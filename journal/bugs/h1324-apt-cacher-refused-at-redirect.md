@@ -2,7 +2,8 @@
 
 - **Found by:** an independent test (a model).
 - **Symptom:** after an archive had moved by `redirect`, every second request for `InRelease` through apt-cacher-ng 3.7.4 got 412. In front of nginx, all succeeded.
-- **Cause:** it revalidates an index with a range of the last byte and `If-Range`. Its fields have wget's order, so it gets `LOSES_OFFSET_AT_REDIRECT`,
+  httpx 0.29 has the same order, and gets 412 for a range with a current `If-Range` or `If-Match`. Through `splitkey proxy` it got 206 until W710's fix.
+- **Cause:** apt-cacher-ng revalidates an index with a range of the last byte and `If-Range`. Its fields have wget's order, so it gets `LOSES_OFFSET_AT_REDIRECT`,
   and `refuse_wget_retry` (crates/http/src/selection/redirect.rs) accepts no validator but `?version=`.
 - **Workaround:** a `client` table for `Apt-Cacher-NG/` with `loses_offset_at_redirect = false`.
 - **Untried remedy:** wget never sends `If-Range`, so a request with it is not wget's retry.
