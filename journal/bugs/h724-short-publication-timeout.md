@@ -5,4 +5,6 @@
   which the command contradicts". The manual says that the key concerns only interrupted publishes, and every value from `0s` is accepted.
 - **Cause:** `expire_publications` in `crates/replication/src/expiry.rs` applies the timeout to publications that are not abandoned, and a publisher renews
   only every 10 s. The renewal then opens an empty publication with the same ID.
-- **Test:** `configuration/test_short_publication_timeout_aborts_publish.py`.
+- **Fix:** a publication that is not abandoned times out after 15 s at the earliest.
+- **Cost:** with a shorter setting, a killed publish keeps its uploads for 15 s.
+- **Test:** `scripts/test-regressions H724`.

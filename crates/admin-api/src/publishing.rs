@@ -249,8 +249,8 @@ define_requests! {
     "generation-archives": GetGenerationArchives { generation: u64 } -> GenerationArchives;
     /// Tells whether uploads go to a bucket.
     "writes-to-bucket": WritesToBucket {} -> bool;
-    /// Tells whether every commit after `generation` is known not to overlap `prefix`. Without a prefix, any
-    /// commit counts.
+    /// Tells whether every commit after `generation` is known not to overlap `prefix`. An expiry counts by its paths.
+    /// Without a prefix, any commit counts.
     "unchanged-since": IsUnchangedSince { generation: u64, prefix: Option<CatalogPath> } -> bool;
     /// Like [`GetTakedowns`], as of `generation` or later.
     "takedowns-since": GetTakedownsSince { generation: u64 } -> BTreeSet<BlobRef>;
@@ -264,6 +264,14 @@ define_requests! {
     /// Creates or renews a claim of `paths` for the nonce of `id`. Returns the generation at its grant, or `None`
     /// while it waits for an earlier claim. It needs catalog format 7.
     "renew-claim": RenewClaim { id: PublicationId, prefix: CatalogPath, paths: Vec<CatalogPath> } -> Option<u64>;
+    /// Like [`RenewClaim`], apart from the `uncompared` paths. Origins of release 0.5.0 lack it.
+    "renew-partial-claim": RenewPartialClaim { claim: RenewClaim, uncompared: Vec<CatalogPath> } -> Option<u64>;
+    /// Returns the author and one path of the first claim that this one would wait for, and claims nothing.
+    /// Origins of release 0.5.0 lack it.
+    "earlier-claim": FindEarlierClaim { own: RenewPartialClaim } -> Option<(String, CatalogPath)>;
+    /// Like [`List`], where the nested archives that either generation no longer retains count as absent from it.
+    /// Origins of release 0.5.0 lack it.
+    "list-retained": ListRetained { list: List } -> Vec<(CatalogPath, Option<Entry>)>;
     "release-claim": ReleaseClaim { nonce: u128 } -> ();
     /// Returns what has happened at `prefix` after `start`, up to `generation`. Origins of release 0.5.0 lack it.
     "later-generations": GetLaterGenerations { generation: u64, prefix: CatalogPath, start: HistoryStart } -> LaterGenerations;

@@ -114,6 +114,56 @@ impl Planner<'_> {
     }
 }
 
+impl Planner<'_> {
+    /// Brings `comparison` up to this generation. `stale` are directories that it has had, and whose difference may have
+    /// changed. Returns `None` if the source has changed in one of them.
+    pub(super) async fn compare_again(
+        self,
+        mut comparison: Comparison,
+        stale: Vec<SourceDirectory>,
+        scanner: &Scanner<'_>,
+        hasher: &mut Hasher,
+    ) -> Result<Option<Comparison>> {
+        let mut comparer = Comparer {
+            query: BatchQuery {
+                planner: self,
+                checks_copies: true,
+                is_partial: false,
+            },
+            scanner,
+            hasher,
+            blobs_to_upload: comparison.blobs_to_upload,
+            unproved_blobs: HashSet::new(),
+            takedowns: comparison.takedowns,
+        };
+        let (collapsed, mut listed): (Vec<_>, Vec<_>) =
+            stale.into_iter().partition(SourceDirectory::is_collapsed);
+        let expanded = comparer.compare_subtrees(
+            collapsed
+                .iter()
+                .map(|own| own.catalog_path.clone())
+                .collect(),
+        );
+        comparer.hasher.finish_scan(false);
+        if !(collapsed.par_iter().chain(&listed)).all(|own| scanner.check_unchanged(own).is_ok()) {
+            return Ok(None);
+        }
+        let checks = comparer.query.compare_batch(&mut listed).await?;
+        comparer.record_checks(checks);
+        comparison
+            .directories
+            .extend(listed.into_iter().chain(expanded?));
+        (comparison.directories)
+            .par_sort_unstable_by(|left, right| left.catalog_path.cmp(&right.catalog_path));
+        comparison.unproved_blobs.extend(comparer.unproved_blobs);
+        Ok(Some(Comparison {
+            blobs_to_upload: comparer.blobs_to_upload,
+            takedowns: comparer.takedowns,
+            ..comparison
+        }))
+    }
+}
+
 impl Comparer<'_> {
     /// The first batch is kept whole, so that a plan can name the paths that it has compared. It is
     /// hashed after the second pass, so a small source may grow while that takes long.

@@ -18,6 +18,10 @@ pub enum PublishError {
     )]
     Conflict { expected: u64, current: u64 },
     #[error(
+        "nothing was changed: a command of {author} has claimed {path} for longer than --timeout"
+    )]
+    ClaimTimeout { author: String, path: CatalogPath },
+    #[error(
         "the outcome is unknown; repeat the command with --if-generation {base_generation}: {cause}"
     )]
     UnknownOutcome {

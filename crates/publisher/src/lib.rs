@@ -41,10 +41,12 @@ mod plan;
 mod planner;
 mod publication;
 mod remaining_paths;
+mod retained_paths;
 mod rollback;
 mod selection;
 mod session;
 mod skipped;
+mod slow_scan;
 mod source;
 mod summary;
 mod symlinks;
@@ -62,6 +64,7 @@ use std::{
 pub use archives::describe_publish;
 pub use bucket_source::BucketSource;
 pub use change_list::ChangeList;
+pub use claim::Claim;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 pub use comparison::Comparison;
 pub use deletion_limit::DeletionLimit;
@@ -77,9 +80,11 @@ pub use planner::Planner;
 pub use publication::{
     CommitOptions, PublishRequest, ReplacementOptions, publish_plan, run_publication,
 };
+pub use retained_paths::report_omitted_archives;
 pub use rollback::NestedArchives;
 pub use selection::{Lists, Selection};
 pub use session::Session;
+pub use slow_scan::LastComparison;
 pub use source::{Scanner, SourceTree};
 use splitkey_catalog::state::CatalogPath;
 pub use symlinks::{PublishedDirectory, SymlinkMapper};

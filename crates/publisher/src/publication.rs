@@ -1,6 +1,7 @@
 //! Turns a plan into a generation: stage the changes, upload the missing blobs, commit.
 
 use std::{
+    borrow::Cow,
     collections::HashSet,
     sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     time::{Duration, Instant},
@@ -18,8 +19,8 @@ use splitkey_admin_api::{
     },
 };
 use splitkey_catalog::state::{
-    CatalogPath, Change, FormatVersion, MAX_EXPIRY_DELAY, PathExpiry, PublicationId, Rejection,
-    SubtreeSet,
+    CatalogPath, Change, ClaimedPaths, FormatVersion, MAX_EXPIRY_DELAY, PathExpiry, PublicationId,
+    Rejection,
 };
 use splitkey_link::rpc;
 use splitkey_store::BlobRef;
@@ -27,7 +28,7 @@ use tokio::sync::Mutex;
 
 use super::{
     Plan, Planner, PublishError, Result, Session, build_path_parser,
-    claim::{Claim, list_claimed_paths},
+    claim::{Claim, create_claim_request},
     create_progress_bar,
     source::{SourceFile, copy_files},
     summary::{Confirmation, print_changes},
@@ -52,7 +53,7 @@ const CONFLICT_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_jitter()
     .without_max_times();
 /// The leader releases what a publisher could not release within this time.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct CommitOptions {
@@ -162,7 +163,7 @@ struct Losses {
     /// The base of the last attempt.
     generation: u64,
     /// What the last plan has compared or changed.
-    paths: SubtreeSet,
+    paths: ClaimedPaths,
     /// Other publishes have pushed an attempt's base generation out of the history.
     has_lost_base: bool,
 }
@@ -218,9 +219,6 @@ impl Publication<'_> {
                     .map(|()| None)
                     .map_err(PublishError::from_local);
             }
-            if let Some(prefix) = &self.request.prefix {
-                self.losses.paths = list_claimed_paths(&plan, prefix);
-            }
             let new_generation = self.commit_plan(id, &mut plan).await?;
             self.opened_ids.retain(|opened| *opened != id);
             plan.report_spared_archives();
@@ -253,7 +251,7 @@ impl Publication<'_> {
         // A claim without paths delays no other command, and only keeps the base generation.
         let paths = match losses.count >= MAX_UNCLAIMED_ATTEMPT_COUNT {
             true => Some(losses.paths.clone()),
-            false => losses.has_lost_base.then(SubtreeSet::default),
+            false => losses.has_lost_base.then(ClaimedPaths::default),
         };
         let claim = match paths.zip(self.request.prefix.as_ref()) {
             Some((paths, prefix)) => {
@@ -286,7 +284,7 @@ impl Publication<'_> {
 
     async fn release_claim(&self) {
         if let Some(claim) = self.claim.lock().await.take() {
-            let _ = tokio::time::timeout(RELEASE_TIMEOUT, claim.release(self.session)).await;
+            claim.release(self.session).await;
         }
     }
 
@@ -320,6 +318,12 @@ impl Publication<'_> {
         let named_archive =
             (self.archive.clone()).filter(|archive| Some(archive) != prefix.as_ref());
         let records = self.list_records(plan, named_archive).await?;
+        if let Some(prefix) = &prefix {
+            let expiring =
+                (plan.expiring.iter()).map(|(path, _)| Cow::Owned(Change::Remove(path.clone())));
+            let changes = plan.changes.iter().chain(&records).map(Cow::Borrowed);
+            self.losses.paths = ClaimedPaths::from_changes(prefix, changes.chain(expiring));
+        }
         let first_batch = (is_one_batch(&plan.changes))
             .then(|| [&plan.changes[..], &records].concat())
             .filter(|changes| is_one_batch(changes));
@@ -339,7 +343,13 @@ impl Publication<'_> {
         if let Some(request) = small_request {
             // After a conflict or a lost reply it may be open too.
             self.opened_ids.push(id);
-            match self.publish_small(request).await {
+            match self
+                .run_behind_claims(id, self.publish_small(request))
+                .await
+            {
+                Err(error @ PublishError::ClaimTimeout { .. }) => {
+                    return self.settle_publication(id, error).await;
+                }
                 Ok(Ok(Some(generation))) => return Ok(generation),
                 Ok(Ok(None)) => {}
                 Ok(Err(Rejection::GenerationNotRetained(_))) | Err(_) => is_unsettled = true,
@@ -353,6 +363,16 @@ impl Publication<'_> {
             Err(error) if is_unsettled => self.settle_publication(id, error).await,
             result => result,
         }
+    }
+
+    async fn run_behind_claims<T>(
+        &self,
+        id: PublicationId,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let prefix = self.request.prefix.as_ref();
+        let create_own = || Some(create_claim_request(id, prefix?, &self.losses.paths));
+        self.session.run_behind_claims(create_own, request).await
     }
 
     fn create_begin(&self, id: PublicationId) -> BeginScoped {
@@ -431,7 +451,7 @@ impl Publication<'_> {
             // After a conflict or a lost reply it may be open too.
             self.opened_ids.push(id);
             self.opened_ids.dedup();
-            session.call(staged).await?;
+            self.run_behind_claims(id, session.call(staged)).await?;
         }
         if !is_staged {
             // An origin would refuse the files only after the preceding batches of removals.
@@ -531,8 +551,9 @@ impl Publication<'_> {
             newer_records.extend(compared);
         } else if self.options.if_generation.is_none() {
             newer_records.extend(uncompared.chain(compared));
-        } else {
-            // `--if-generation` is a condition on the whole prefix, up to the commit.
+        }
+        if self.options.if_generation.is_some() {
+            // It is a condition on the whole prefix, up to the commit.
             newer_records.extend(self.request.prefix.clone().map(Change::MarkConditional));
         }
         if !newer_records.is_empty() && self.supports_archive_records().await? {

@@ -66,6 +66,8 @@ pub struct Session {
     upload_clients: [rpc::Client; CONNECTIONS_PER_PEER],
     upload_count: AtomicUsize,
     pub(super) timeout: Duration,
+    /// The longest wait for other commands' claims.
+    pub claim_timeout: Option<Duration>,
     origins: Vec<Endpoint>,
     origin_index: AtomicUsize,
     /// How often an unresponsive origin was abandoned.
@@ -94,6 +96,7 @@ impl Session {
             upload_count: AtomicUsize::new(0),
             probe_client,
             timeout,
+            claim_timeout: None,
             origins,
             origin_index: AtomicUsize::new(0),
             failover_count: AtomicU32::new(0),
@@ -140,6 +143,7 @@ impl Session {
             upload_clients: self.upload_clients.clone(),
             upload_count: AtomicUsize::new(0),
             timeout: self.timeout,
+            claim_timeout: None,
             origins: self.origins.clone(),
             origin_index: AtomicUsize::new(origin_index),
             failover_count: AtomicU32::new(0),
@@ -416,6 +420,18 @@ impl Session {
         prefix: CatalogPath,
         scope: Scope,
     ) -> Result<Vec<(CatalogPath, Option<Entry>)>> {
+        self.list_pages(generation, prefix, scope, |list| list)
+            .await
+    }
+
+    /// `wrap_request` turns the request for one page into a request that has its reply.
+    pub(super) async fn list_pages<R: Request<Reply = Vec<(CatalogPath, Option<Entry>)>>>(
+        &self,
+        generation: u64,
+        prefix: CatalogPath,
+        scope: Scope,
+        wrap_request: fn(List) -> R,
+    ) -> Result<Vec<(CatalogPath, Option<Entry>)>> {
         let mut entries: Vec<(CatalogPath, _)> = Vec::new();
         loop {
             let after = entries
@@ -423,12 +439,12 @@ impl Session {
                 .map(|(path, _)| path.clone())
                 .unwrap_or_default();
             let page = self
-                .call(List {
+                .call(wrap_request(List {
                     generation,
                     prefix: prefix.clone(),
                     scope,
                     after,
-                })
+                }))
                 .await?;
             let is_last = page.len() < BATCH_LENGTH;
             entries.extend(page);

@@ -17,18 +17,24 @@ pub struct TakedownConfirmation {
     pub blobs: Option<Vec<BlobRef>>,
     pub confirmed_paths: BTreeSet<CatalogPath>,
     pub confirms_all: bool,
+    /// Standard output is reserved for the result.
+    pub is_json: bool,
 }
 
 impl TakedownConfirmation {
     /// Prints `paths`, and asks on the terminal if any is not confirmed yet.
     pub fn confirm_paths(&mut self, paths: Vec<CatalogPath>) -> Result<()> {
         let mut unnamed_count = 0;
+        let output: &mut dyn Write = match self.is_json {
+            true => &mut io::stderr(),
+            false => &mut io::stdout(),
+        };
         for path in &paths {
             let is_named = self.confirmed_paths.contains(path);
             unnamed_count += usize::from(!is_named);
             let remark = if is_named { "" } else { "  (not named)" };
             // A closed standard output must not prevent the takedown.
-            let _ = writeln!(io::stdout(), "withdraw  {path}{remark}");
+            let _ = writeln!(output, "withdraw  {path}{remark}");
         }
         if unnamed_count == 0 || self.confirms_all {
             return Ok(());

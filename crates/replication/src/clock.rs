@@ -1,7 +1,7 @@
 //! The two clocks of a cluster. Dates follow bounds on the wall clocks that a wrong minority cannot
 //! move. Durations follow the catalog's counter of elapsed time, which no wall clock affects.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -10,9 +10,15 @@ use splitkey_admin_api::publishing::get_unix_time;
 use splitkey_catalog::{ClusterView, Command, state::TimeReading};
 use splitkey_link::{Endpoint, rpc};
 
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout, timeout_at},
+};
 
-use super::{Replicator, peer_api::GetClocks};
+use super::{
+    Replicator,
+    peer_api::{GetClocks, GetElapsedTime},
+};
 
 /// Applies once a majority has answered.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -91,15 +97,50 @@ pub(super) async fn read_time_bounds(replicator: &Replicator) -> anyhow::Result<
 pub(super) async fn run_stopwatch(replicator: Replicator) {
     let catalog = replicator.0.catalog.clone();
     let mut states = catalog.subscribe();
+    let time_loss = Arc::new(Notify::new());
+    let (follower, notifier) = (replicator.clone(), time_loss.clone());
     let follow_states = async move {
         loop {
-            replicator.read_elapsed_time();
+            follower.read_elapsed_time();
+            if follower.0.stopwatch.lock().take_time_loss() {
+                notifier.notify_one();
+            }
             if states.changed().await.is_err() {
                 return;
             }
         }
     };
-    catalog.run_on_consensus_thread(follow_states).await
+    let recover_time = async {
+        loop {
+            time_loss.notified().await;
+            let _ = timeout(MAJORITY_TIMEOUT, adopt_peer_readings(&replicator)).await;
+        }
+    };
+    tokio::select! {
+        () = catalog.run_on_consensus_thread(follow_states) => {}
+        () = recover_time => {}
+    }
+}
+
+/// A duration that this origin started from a reading that is behind would set every other stopwatch back.
+async fn adopt_peer_readings(replicator: &Replicator) {
+    let (inner, view) = (&replicator.0, replicator.get_cluster_view());
+    let cluster = &replicator
+        .get_applied_state()
+        .get_cluster_identity()
+        .copied();
+    let peers = (view.members.iter()).filter(|member| member.endpoint.name != inner.name);
+    let adoptions = peers.map(|peer| async move {
+        let reply = (inner.control_client).invoke(GetElapsedTime, &peer.endpoint, cluster);
+        let reading = reply.await.ok()??;
+        // A state that lacks some of the reading's durations cannot use it.
+        inner.catalog.read_barrier().await.ok()?;
+        let mut stopwatch = inner.stopwatch.lock();
+        let state = inner.catalog.subscribe().borrow().clone();
+        stopwatch.adopt_reading(&state, reading, std::time::Instant::now());
+        Some(())
+    });
+    futures::future::join_all(adoptions).await;
 }
 
 impl Replicator {

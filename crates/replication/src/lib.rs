@@ -19,6 +19,7 @@ mod inventory;
 mod metrics;
 mod packs;
 mod page_scrub;
+mod path_expiry;
 mod peer_api;
 mod peer_holds;
 mod peer_ranges;

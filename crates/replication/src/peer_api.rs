@@ -5,9 +5,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use splitkey_catalog::state::Namespace;
+use splitkey_catalog::state::{Namespace, TimeReading};
 use splitkey_link::{
-    Role,
+    ClusterIdentity, Role,
     rpc::{Limits, Route, Rpc},
 };
 use splitkey_store::{BlobRef, Segment};
@@ -127,6 +127,15 @@ impl Rpc for GetClocks {
     const ROUTE: Route = declare_route("/origin/publishing/clocks");
     type Request = ();
     type Reply = ClockReading;
+}
+
+/// Returns the origin's stopwatch, if it belongs to the given cluster. Release 0.5.0 lacks it.
+pub(super) struct GetElapsedTime;
+
+impl Rpc for GetElapsedTime {
+    const ROUTE: Route = declare_route("/origin/publishing/elapsed-time");
+    type Request = Option<ClusterIdentity>;
+    type Reply = Option<TimeReading>;
 }
 
 /// Returns why the origin cannot read the marker with this name in its bucket, or `None` if it can.

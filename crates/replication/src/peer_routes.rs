@@ -14,6 +14,7 @@ impl Replicator {
         let (storer, reporter, part_reporter) = (self.clone(), self.clone(), self.clone());
         let (examiner, loss_recorder, clock_reader) = (self.clone(), self.clone(), self.clone());
         let (holder, hold_reader, push_receiver) = (self.clone(), self.clone(), self.clone());
+        let stopwatch_reader = self.clone();
         let send = |State(replicator): State<Self>, Postcard(blobs)| async move {
             replicator.send_peer_pack(blobs)
         };
@@ -64,6 +65,13 @@ impl Replicator {
                 Ok(())
             })
             .add_rpc(GetClocks, async move |_, ()| Ok(clock_reader.read_clocks()))
+            .add_rpc(GetElapsedTime, async move |_, cluster| {
+                let state = stopwatch_reader.get_applied_state();
+                let is_same_cluster = state.get_cluster_identity() == cluster.as_ref();
+                Ok(stopwatch_reader
+                    .read_elapsed_time()
+                    .filter(|_| is_same_cluster))
+            })
             .add_route(PACK_ROUTE, post(send).with_state(self.clone()))
     }
 }

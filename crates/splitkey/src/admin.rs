@@ -67,9 +67,9 @@ pub(crate) struct AdminArguments {
 pub(crate) struct ConnectionOptions {
     #[command(flatten)]
     admin: AdminArguments,
-    /// Give up after requests to the origins have failed for this long
-    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_TIMEOUT.into())]
-    timeout: humantime::Duration,
+    /// Give up after requests to the origins have failed for this long [default: 20s]; if given, it also ends a wait for another command's claim
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
 }
 
 impl ConnectionOptions {
@@ -79,7 +79,8 @@ impl ConnectionOptions {
 
     pub async fn connect_with_admin(&self) -> anyhow::Result<(Admin, Session)> {
         let admin = Admin::load(&self.admin.config).await?;
-        let session = admin.connect_session(self.timeout.into()).await;
+        let mut session = (admin.connect_session(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await;
+        session.claim_timeout = self.timeout;
         Ok((admin, session))
     }
 }

@@ -25,7 +25,7 @@ pub(crate) fn attach_exit_code(exit_code: u8, error: impl Into<anyhow::Error>) -
 
 pub fn get_exit_code(error: &anyhow::Error) -> u8 {
     match error.downcast_ref() {
-        Some(PublishError::Conflict { .. }) => PUBLISH_CONFLICT,
+        Some(PublishError::Conflict { .. } | PublishError::ClaimTimeout { .. }) => PUBLISH_CONFLICT,
         Some(PublishError::UnknownOutcome { .. }) => UNKNOWN_PUBLISH_OUTCOME,
         _ => error
             .downcast_ref::<CodedError>()

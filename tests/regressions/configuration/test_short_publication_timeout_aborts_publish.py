@@ -14,7 +14,7 @@ from regressions.support.commands import run_logged
 from regressions.support.tcp_proxies import StallingProxy
 
 
-@pytest.mark.bug("H724", xfail=True)
+@pytest.mark.bug("H724")
 def test_short_publication_timeout_aborts_publish(cluster):
     origin = cluster.origins[0]
     if not IS_CONTROL:

@@ -20,7 +20,7 @@ ONE_WAY_DELAY, MIN_BLOCKED_SECONDS = 0.3, 3
 EXCLUDED_PREFIX = "/pypi" if IS_CONTROL else "/pub/pypi"
 
 
-@pytest.mark.bug("B610", xfail=True)
+@pytest.mark.bug("B610")
 def test_claim_blocks_excluded_archive(cluster, tmp_path):
     max_durations, is_stopped = {"/pub": 0, EXCLUDED_PREFIX: 0}, threading.Event()
 

@@ -14,12 +14,14 @@ import pytest
 from regressions.support.case import ARGUMENTS, IS_CONTROL, log_line, require_condition
 from regressions.support.cluster import start_command, write_files
 from regressions.support.commands import run_checked
+from regressions.support.http_client import get_response
 from regressions.support.publisher_client import (
     PublisherConnection,
     create_publisher_context,
     encode_bytes,
     encode_integers,
 )
+from regressions.support.waiting import wait_until
 
 CLAIMED_PATH = b"pub/guest"
 
@@ -32,8 +34,8 @@ def renew_guest_claim(cluster, tls_context, nonce):
 
 
 @pytest.mark.manual
-@pytest.mark.bug("X610", xfail=True)
-@pytest.mark.bug("H617", "--timeout", xfail=True)
+@pytest.mark.bug("X610")
+@pytest.mark.bug("H617", "--timeout")
 def test_claims_block_other_publisher(cluster, tmp_path):
     stop_event, has_timeout = threading.Event(), "--timeout" in ARGUMENTS
     write_files(tmp_path, {"guest/file": b"guest", "security/update": b"old"})
@@ -62,3 +64,19 @@ def test_claims_block_other_publisher(cluster, tmp_path):
     finally:
         stop_event.set()
     assert has_timeout or process.returncode == 0
+
+
+@pytest.mark.bug("H617")
+def test_wait_for_a_claim_ends_at_the_timeout(deployed_cluster, tmp_path):
+    cluster = deployed_cluster
+    write_files(tmp_path, {"guest/file": b"guest", "index": b"old"})
+    run_checked(cluster, "publish", tmp_path, "--prefix=/pub")
+    tls_context = create_publisher_context(cluster, "/pub/guest")
+    renew_guest_claim(cluster, tls_context, 1)
+    write_files(tmp_path, {"index": b"new"})
+    process = start_command(cluster, "publish", tmp_path, "--prefix=/pub", "--delete", "--timeout=5s")
+    has_ended = wait_until(lambda: renew_guest_claim(cluster, tls_context, 1) and process.poll() is not None, 60, 1)
+    assert has_ended, "the publish still waits"
+    output = process.communicate()[0]
+    assert process.returncode == 3 and "has claimed /pub/guest" in output, output
+    assert get_response(cluster, "/pub/index")[2] == b"old"

@@ -18,8 +18,8 @@ from regressions.support.processes import create_distant_config
 EXPIRY_COUNT, ONE_WAY_DELAY = 70, 0.15
 
 
-@pytest.mark.bug("H607", xfail=True)
-@pytest.mark.bug("H607", "--rollback", xfail=True)
+@pytest.mark.bug("H607")
+@pytest.mark.bug("H607", "--rollback")
 def test_expiry_starves_full_publish(cluster, tmp_path):
     source, removals = tmp_path / "source", tmp_path / "removals"
     write_files(source, {"index": b"good"})

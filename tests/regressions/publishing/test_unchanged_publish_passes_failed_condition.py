@@ -17,7 +17,7 @@ from regressions.support.commands import run_checked
 from regressions.support.processes import pause_while_reading
 
 
-@pytest.mark.bug("B608", xfail=True)
+@pytest.mark.bug("B608")
 def test_unchanged_publish_passes_failed_condition(cluster, tmp_path):
     source, changes = tmp_path / "source", tmp_path / "changes"
     write_files(source, {"image": bytes(256 * MIB), "bad.deb": b"bad"})

@@ -18,16 +18,16 @@ FILE_COUNT, PUBLISH_INTERVAL = 50_000, 0.1
 SETTINGS = ["concentrate_load=true", "admission.uplink_megabits_per_second=2500"]
 
 
-@pytest.mark.bug("H702", xfail=True)
-@pytest.mark.bug("H702", "--list", xfail=True)
+@pytest.mark.bug("H702")
+@pytest.mark.bug("H702", "--list")
 def test_widened_footprint_exceeds_claim():
     with ConsensusCluster(origin_count=3, origin_settings=SETTINGS) as cluster:
         source, is_stopping, exit_codes = cluster.directory / "source", threading.Event(), []
 
-        def publish_list(option, names):
+        def publish_list(option, names, *arguments):
             list_path = cluster.directory / f"list-{threading.get_ident()}"
             list_path.write_text("".join(f"{name}\n" for name in names))
-            return cluster.run_command("publish", source, "--prefix", "/repo", option, list_path)
+            return cluster.run_command("publish", source, "--prefix", "/repo", option, list_path, *arguments)
 
         def add_files():
             for index in itertools.count():
@@ -44,7 +44,7 @@ def test_widened_footprint_exceeds_claim():
         # The control run removes the same paths with two commands.
         for paths in [["old"], ["current/bad.deb"]] if IS_CONTROL else [["old", "current/bad.deb"]]:
             if "--list" in ARGUMENTS:
-                result = publish_list("--remove-from", paths)
+                result = publish_list("--remove-from", paths, f"--max-delete={FILE_COUNT + 1}")
             else:
                 result = cluster.run_command("remove", *(f"/repo/{path}" for path in paths))
             log_line(f"exit code {result.returncode} after {result.duration} s: {result.output[-200:]}")

@@ -20,7 +20,7 @@ DELAY, TIMEOUT = 3, 45
 SETTINGS = ["concentrate_load=true", "admission.uplink_megabits_per_second=2500"]
 
 
-@pytest.mark.bug("H701", xfail=True)
+@pytest.mark.bug("H701")
 def test_busy_archive_starves_large_expiry():
     with ConsensusCluster(origin_count=3, origin_settings=SETTINGS) as cluster:
         source, is_stopping, exit_codes = cluster.directory / "source", threading.Event(), []

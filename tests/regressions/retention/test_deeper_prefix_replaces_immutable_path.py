@@ -10,7 +10,7 @@ from regressions.support.cluster import write_files
 from regressions.support.consensus import ConsensusCluster
 
 
-@pytest.mark.bug("B705", xfail=True)
+@pytest.mark.bug("B705")
 def test_deeper_prefix_replaces_immutable_path():
     with ConsensusCluster(origin_settings=["concentrate_load=true"]) as cluster:
         cluster.publish_files({"pool/tool": b"1", "pool/other": b"2"}, "--prefix", "/repo", "--immutable", "/repo/pool")

@@ -14,7 +14,7 @@ ARCHIVE_COUNT, DELAY_SECONDS, MAX_LATENESS_SECONDS = 40, 2, 3
 MARGIN_SECONDS = 7
 
 
-@pytest.mark.bug("B723", xfail=True)
+@pytest.mark.bug("B723")
 def test_expiry_is_late_in_many_archives(cluster):
     names = [f"project-{index:02}" for index in range(ARCHIVE_COUNT)]
     kept_files = {f"{name}/new": b"new" for name in names}

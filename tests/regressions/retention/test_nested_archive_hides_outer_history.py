@@ -22,7 +22,7 @@ def publish_index(cluster, prefix, content):
     return json.loads(cluster.publish_files({"index": content}, "--prefix", prefix, "--json").stdout)["generation"]
 
 
-@pytest.mark.bug("B607", xfail=True)
+@pytest.mark.bug("B607")
 def test_nested_archive_hides_outer_history():
     with Cluster(origin_settings=("publishing.max_generations=17",)) as cluster:
         publish_index(cluster, BUSY_PREFIX, b"first")
@@ -40,3 +40,7 @@ def test_nested_archive_hides_outer_history():
         for arguments in (("diff", good_number, "--prefix"), ("ls", "--generation", good_number)):
             result = cluster.run_command(*arguments, "/debian")
             assert "/debian/index" in result.stdout, result.output
+            assert IS_CONTROL or (BUSY_PREFIX in result.stderr and BUSY_PREFIX not in result.stdout), result.output
+        # An update would delete the files of the archive that it left out.
+        options = ["--prefix=/debian", "--generation", good_number, "--update"]
+        assert cluster.run_command("export", cluster.directory / "export", *options).returncode == (not IS_CONTROL)

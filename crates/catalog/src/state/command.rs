@@ -125,7 +125,8 @@ pub enum Change {
     /// Makes this directory an archive, or returns its paths to the enclosing one.
     SetArchive(CatalogPath, bool),
     /// Makes the publication, whose prefix this is, conflict with every commit after its base
-    /// generation that has an overlapping prefix and changes any path or hold.
+    /// generation that has an overlapping prefix and changes any path or hold. From catalog format 8, one that has
+    /// compared nothing must change a path there.
     MarkConditional(CatalogPath),
 }
 

@@ -158,6 +158,27 @@ impl Draft {
         }
     }
 
+    /// Fails if `change` creates a parent directory at an immutable path that has held other content. A publish may
+    /// replace only paths within its prefix, so the permission for the path of `change` covers its parents.
+    pub fn check_new_parents(&self, change: &Change) -> Result<(), Rejection> {
+        let Some((path, _)) = change.get_path().zip(change.get_entry()) else {
+            return Ok(());
+        };
+        if self.site.immutable_prefixes.as_set().is_empty()
+            || (self.replaceable_prefixes.find_containing(path.as_bytes())).is_some()
+        {
+            return Ok(());
+        }
+        (path.iter_ancestors())
+            .take_while(|parent| !parent.is_root() && self.site.tree.get_entry(parent).is_none())
+            .filter(|parent| {
+                let former = self.site.get_former_content(parent);
+                former.is_some_and(|former| !former.matches(&Content::Directory))
+                    || self.replaces_removed_symlink(parent, &Content::Directory)
+            })
+            .try_for_each(|parent| self.check_replacement(&parent))
+    }
+
     fn replaces_removed_symlink(&self, path: &CatalogPath, content: &Content) -> bool {
         self.site.symlink_targets.get(path).is_some_and(|targets| {
             self.site.tree.0.get_node(path.as_bytes()).is_none()

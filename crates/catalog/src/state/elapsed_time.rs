@@ -147,7 +147,10 @@ impl CatalogState {
 
 /// Extrapolates the counter between the commands that advance it.
 #[derive(Default)]
-pub struct Stopwatch(Option<Measurement>);
+pub struct Stopwatch {
+    measurement: Option<Measurement>,
+    has_lost_time: bool,
+}
 
 struct Measurement {
     reading: TimeReading,
@@ -159,7 +162,7 @@ impl Stopwatch {
     /// `state` must have been applied before `now`. A stopwatch loses time unless it reads each state
     /// soon after that. Returns `None` before catalog format 7.
     pub fn read_time(&mut self, state: &CatalogState, now: Instant) -> Option<TimeReading> {
-        let previous = self.0.take();
+        let previous = self.measurement.take();
         if state.get_format_version() < FormatVersion::SEVENTH {
             return None;
         }
@@ -176,13 +179,30 @@ impl Stopwatch {
             ..measurement.reading
         };
         let time = counter.limit_reading(extrapolated);
+        self.has_lost_time |= time + START_MARGIN < extrapolated.time;
         // Otherwise the earlier instant stays, so that rounding errors do not add up.
         if time != extrapolated.time {
             (measurement.reading.time, measurement.instant) = (time, now);
         }
         let start_count = counter.start_count;
         measurement.reading.start_count = start_count;
-        self.0 = Some(measurement);
+        self.measurement = Some(measurement);
         Some(TimeReading { time, start_count })
+    }
+
+    /// Tells whether it has been set back since the last call, because it has read a state long after its commit.
+    pub fn take_time_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_time)
+    }
+
+    /// Continues from `reading`, which another origin has taken before `now`, if that is ahead.
+    pub fn adopt_reading(&mut self, state: &CatalogState, reading: TimeReading, now: Instant) {
+        let time = state.counter.limit_reading(reading);
+        if let Some(own) = self.read_time(state, now).filter(|own| own.time < time) {
+            self.measurement = Some(Measurement {
+                reading: TimeReading { time, ..own },
+                instant: now,
+            });
+        }
     }
 }

@@ -6,9 +6,11 @@
 //!
 //! A hold undoes nothing, so it is a change only for later commits and for other holds.
 
+use std::borrow::Borrow;
+
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogPath, Change, SubtreeSet};
+use super::{CatalogPath, Change, MAX_CLAIM_SIZE, SubtreeSet};
 
 /// Bytes of the compared paths, and of the changed ones. Past this, their parents stand for them.
 pub const MAX_COMPARED_SIZE: usize = 128 << 10;
@@ -135,12 +137,22 @@ impl Footprint {
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.overlaps_prefix(other.prefix.as_ref())
             && (self.prefix.is_none()
-                || (self.is_conditional && !(other.changed.is_empty() && other.holds.is_empty()))
+                || (self.is_conditional
+                    && other.has_changes()
+                    && self.prefix.iter().any(|own| other.fails_condition_at(own)))
                 || self.depends_on_changes_of(other)
                 || self.has_compared(&other.changed)
                 || self.has_compared(&other.holds)
                 || other.has_compared(&self.changed)
                 || (other.names_immutability && self.changes_immutability))
+    }
+
+    /// Like [`Self::conflicts_with`], where every change with an overlapping prefix fails a condition.
+    pub fn conflicts_in_seventh_format(&self, other: &Self) -> bool {
+        self.conflicts_with(other)
+            || (self.is_conditional
+                && self.overlaps_prefix(other.prefix.as_ref())
+                && other.has_changes())
     }
 
     /// Tells whether `other` has changed state with which this command's own changes were applied.
@@ -152,12 +164,29 @@ impl Footprint {
                 || (self.names_immutability && other.changes_immutability))
     }
 
-    /// Tells whether it has compared or changes any of `paths`.
-    pub fn touches(&self, paths: &SubtreeSet) -> bool {
-        self.changed.intersects(paths) || self.has_compared(paths)
+    fn has_changes(&self) -> bool {
+        !(self.changed.is_empty() && self.holds.is_empty())
+    }
+
+    /// Tells whether it fails an earlier condition on `prefix`, which its own prefix overlaps. A commit that has compared
+    /// nothing, as the leader's removal of due paths, counts only where it has changed something.
+    pub fn fails_condition_at(&self, prefix: &CatalogPath) -> bool {
+        (self.prefix.iter()).all(|own| !is_uncompared(&self.uncompared, own))
+            || self.changed.overlaps(prefix.as_bytes())
+            || self.holds.overlaps(prefix.as_bytes())
+    }
+
+    /// Tells whether it has compared or changes any of `paths`, apart from `uncompared`.
+    pub fn touches(&self, paths: &SubtreeSet, uncompared: &[CatalogPath]) -> bool {
+        !(self.changed.iter_intersection(paths)).all(|path| is_uncompared(uncompared, path))
+            || self.has_compared_except(paths, uncompared)
     }
 
     fn has_compared(&self, paths: &SubtreeSet) -> bool {
+        self.has_compared_except(paths, &[])
+    }
+
+    fn has_compared_except(&self, paths: &SubtreeSet, exceptions: &[CatalogPath]) -> bool {
         let whole_prefix;
         let compared = match &self.prefix {
             Some(prefix) if self.compared.is_empty() => {
@@ -166,13 +195,61 @@ impl Footprint {
             }
             _ => &self.compared,
         };
-        // The entries of an uncompared path's parents are compared.
-        let is_uncompared = |path: &CatalogPath| {
-            self.uncompared.iter().any(|own| own.contains(path))
-                && !(self.uncompared.iter()).any(|own| own != path && path.contains(own))
-        };
-        !compared.iter_intersection(paths).all(is_uncompared)
+        !(compared.iter_intersection(paths))
+            .all(|path| is_uncompared(&self.uncompared, path) || is_uncompared(exceptions, path))
     }
+}
+
+/// The paths at which another command can conflict with one, and which it therefore claims.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ClaimedPaths {
+    pub paths: SubtreeSet,
+    /// The parts of `paths` that are not claimed. See [`Change::MarkUncompared`].
+    pub uncompared: Vec<CatalogPath>,
+}
+
+impl ClaimedPaths {
+    /// Takes them from the footprint of `changes`, so that they widen as those of the commit do.
+    pub fn from_changes(
+        prefix: &CatalogPath,
+        changes: impl IntoIterator<Item = impl Borrow<Change>>,
+    ) -> Self {
+        let mut footprint = Footprint::new(Some(prefix.clone()));
+        for change in changes {
+            footprint.record_comparison(change.borrow());
+            if let Change::Put(path, _)
+            | Change::PutFile(path, ..)
+            | Change::Remove(path)
+            | Change::SetImmutable(path, _)
+            | Change::SetHeld(path, _)
+            | Change::SetArchive(path, _) = change.borrow()
+            {
+                footprint.record_change(path);
+            }
+        }
+        let Footprint {
+            compared,
+            changed,
+            mut uncompared,
+            is_conditional,
+            ..
+        } = footprint;
+        let mut paths = SubtreeSet::default();
+        (compared.iter().chain(changed.iter())).for_each(|path| paths.insert(path, MAX_CLAIM_SIZE));
+        // Widening can reach above the prefix.
+        if compared.is_empty() || is_conditional || !paths.iter().all(|path| prefix.contains(path))
+        {
+            paths = prefix.clone().into();
+        }
+        uncompared.retain(|path| !is_conditional && !changed.overlaps(path.as_bytes()));
+        Self { paths, uncompared }
+    }
+}
+
+/// The entries of an uncompared path's parents are compared.
+pub(super) fn is_uncompared(uncompared: &[CatalogPath], path: &CatalogPath) -> bool {
+    uncompared.iter().any(|own| own.contains(path))
+        && !(uncompared.iter()).any(|own| own != path && path.contains(own))
 }
 
 pub(super) fn are_overlapping(left: Option<&CatalogPath>, right: Option<&CatalogPath>) -> bool {

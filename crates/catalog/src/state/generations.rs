@@ -118,11 +118,7 @@ impl CatalogState {
             self.get_history(),
             Rejection::GenerationNotRetained(generation),
         );
-        // No commit has the number 0. An export of that empty tree would delete every file of its directory.
-        let is_known = history.generations.get(&number).is_some()
-            || ((history.first_exact_number.max(1)..self.generation).contains(&number)
-                && !self.is_skipped_generation(number));
-        if !is_known {
+        if !self.has_known_versions(number) {
             return Err(expired);
         }
         let prefix = CatalogPath::find_common_prefix(paths);
@@ -154,13 +150,22 @@ impl CatalogState {
             .ok_or(expired)
     }
 
+    /// Tells whether the archives' versions are right for the generation `number`, even if it has expired.
+    fn has_known_versions(&self, number: u64) -> bool {
+        let history = self.get_history();
+        // No commit has the number 0. An export of that empty tree would delete every file of its directory.
+        history.generations.get(&number).is_some()
+            || ((history.first_exact_number.max(1)..self.generation).contains(&number)
+                && !self.is_skipped_generation(number))
+    }
+
     pub fn get_generation_archives(
         &self,
         generation: u64,
     ) -> Result<GenerationArchives, Rejection> {
         let (history, number) = (self.get_history(), self.resolve_generation(generation));
         let retained = history.generations.get(&number);
-        if retained.is_none() && number != self.resolve_generation(self.generation) {
+        if !self.has_known_versions(number) && number != self.resolve_generation(self.generation) {
             return Err(Rejection::GenerationNotRetained(generation));
         }
         let retention = history.versions.keys().flatten().filter_map(|archive| {

@@ -49,7 +49,7 @@ pub use command::{
 };
 use elapsed_time::Counter;
 pub use elapsed_time::{ElapsedTime, Stopwatch, TimeReading};
-pub use footprint::MAX_COMPARED_SIZE;
+pub use footprint::{ClaimedPaths, MAX_COMPARED_SIZE};
 pub use format::FormatVersion;
 use generations::Generation;
 pub use generations::{
@@ -68,7 +68,7 @@ pub use records::{
         BlobLocation, BucketCommand, BucketState, BucketSummary, Namespace, ObjectId, ObjectName,
         StorePhase, StoredObject,
     },
-    claims::{ClaimCommand, MAX_CLAIM_SIZE},
+    claims::{ClaimCommand, MAX_CLAIM_DURATION, MAX_CLAIM_SIZE},
     edge_roster::{DEFAULT_EDGE_WEIGHT, EDGE_WEIGHT_RANGE, EdgeRoster, Invitation, RosterCommand},
     history_usage::HistoryUsage,
     open_changes::{OpenChangeCommand, OpenChanges},
@@ -277,7 +277,7 @@ impl CatalogState {
         self.counter.discard_readings();
         if self.get_format_version() >= FormatVersion::EIGHTH {
             self.expire_unused_tokens();
-            self.records.claims = Arc::default();
+            self.retain_claims(|_| false);
         }
         // The drafts have dates below `min_date`.
         for (id, _) in Vec::from_iter(self.iter_publications()) {

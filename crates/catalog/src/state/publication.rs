@@ -1,15 +1,18 @@
 //! Publications: from `Begin` through staged batches to a generation.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use splitkey_pages::catch_read_error;
 use splitkey_store::BlobRef;
 
 use super::{
-    CatalogState, Change, CommitRequest, ElapsedTime, Generation, GenerationSummary, LastPublish,
-    MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota, Rejection, Tree,
-    draft::Draft, footprint::Footprint,
+    CatalogState, Change, CommitRequest, ElapsedTime, FormatVersion, Generation, GenerationSummary,
+    LastPublish, MAX_CLOCK_TIME, MAX_DATE_LEAD, Outcome, Provenance, PublicationId, Quota,
+    Rejection, Tree, draft::Draft, footprint::Footprint,
 };
 
 /// Beyond this many open publications, the one renewed longest ago is aborted.
@@ -19,6 +22,8 @@ pub(super) const MAX_PUBLICATION_COUNT_PER_AUTHOR: usize = 256;
 /// A publication that lasts longer than this many seconds takes the date of its last renewal,
 /// which costs a pass over its new nodes.
 const MAX_DATE_AGE: u64 = 60;
+/// Bounds what an abandoned publication costs each commit at its prefix.
+const RETRY_SAMPLE_COUNT: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Publication {
@@ -71,6 +76,33 @@ impl Publication {
             Some(_) => draft.apply_counted_change(change, path_count),
             None => draft.apply_change(change),
         }
+    }
+
+    fn iter_reserved_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.reserved_blobs.iter().flat_map(|blobs| blobs.iter())
+    }
+
+    fn sum_reserved_sizes(&self) -> u128 {
+        self.iter_reserved_blobs()
+            .map(|blob| u128::from(blob.size))
+            .sum()
+    }
+
+    /// Tells whether it reserves at least half of an even sample of the blobs of `abandoned`.
+    fn is_retry_of(&self, abandoned: &Self) -> bool {
+        let blob_count: usize = abandoned
+            .reserved_blobs
+            .iter()
+            .map(|blobs| blobs.len())
+            .sum();
+        let step = blob_count.div_ceil(RETRY_SAMPLE_COUNT).max(1);
+        let mut sample = BTreeSet::from_iter(abandoned.iter_reserved_blobs().step_by(step));
+        let max_remaining_count = sample.len() / 2;
+        sample.is_empty()
+            || self.iter_reserved_blobs().any(|blob| {
+                sample.remove(blob);
+                sample.len() <= max_remaining_count
+            })
     }
 
     /// Frees all but the reservations, which a retry of the publish may need.
@@ -317,11 +349,16 @@ impl CatalogState {
         self.prefetch_changes(&changes);
         let (mut blobs, mut path_count) = (Vec::new(), 0);
         let is_archive = publication.provenance.is_archive;
+        let checks_parents = self.get_format_version() >= FormatVersion::EIGHTH;
         let mut removed_count = 0;
         for change in changes.iter() {
             let result = (change.check_scope(&publication.provenance))
                 .and_then(|()| draft.check_change(change, is_archive, &mut removed_count))
                 .and_then(|()| draft.check_immutability(change, is_archive))
+                .and_then(|()| match checks_parents {
+                    true => draft.check_new_parents(change),
+                    false => Ok(()),
+                })
                 .and_then(|()| publication.apply_change(&mut draft, change, &mut path_count));
             // The publisher cannot continue, and may never send its `Abort`.
             if result.is_err() {
@@ -364,7 +401,11 @@ impl CatalogState {
         provenance: &Provenance,
         footprint: Footprint,
     ) {
-        self.release_abandoned_publications(provenance);
+        let successor = self.publications.get(&id).cloned();
+        let is_seventh_format = self.get_format_version() < FormatVersion::EIGHTH;
+        self.release_abandoned_publications(provenance, |abandoned| {
+            is_seventh_format || successor.iter().all(|own| own.is_retry_of(abandoned))
+        });
         self.release_claim(id.nonce);
         let publications = Arc::make_mut(&mut self.publications);
         publications.remove(&id);
@@ -401,7 +442,11 @@ impl CatalogState {
             return Err(Rejection::BatchMismatch { staged_count });
         }
         let mut draft = publication.draft.take().ok_or(self.describe_conflict(id))?;
-        if self.has_conflict(id, &draft.footprint, Footprint::conflicts_with)
+        let is_conflict = match self.get_format_version() >= FormatVersion::EIGHTH {
+            true => Footprint::conflicts_with,
+            false => Footprint::conflicts_in_seventh_format,
+        };
+        if self.has_conflict(id, &draft.footprint, is_conflict)
             || !self.list_blocking_claims(id).is_empty()
         {
             return self.record_conflict(id, publication);
@@ -486,23 +531,33 @@ impl CatalogState {
         Ok(self.generation)
     }
 
-    /// Only the latest abandoned publication of an archive keeps its reservations.
+    /// The earlier abandoned publications of its archive keep their reservations only if they are larger.
     pub(super) fn abandon_publication(&mut self, id: PublicationId) -> Outcome {
         let mut publication = self.copy_publication(id)?;
         if self.is_abandoned(id) {
             return Ok(self.generation);
         }
         self.abort_publication(id);
-        self.release_abandoned_publications(&publication.provenance);
+        let is_seventh_format = self.get_format_version() < FormatVersion::EIGHTH;
+        let reserved_size = publication.sum_reserved_sizes();
+        self.release_abandoned_publications(&publication.provenance, |earlier| {
+            is_seventh_format
+                || publication.is_retry_of(earlier)
+                || reserved_size >= earlier.sum_reserved_sizes()
+        });
         publication.discard_draft(Phase::Abandoned);
         self.store_publication(id, publication)
     }
 
-    /// Aborts the abandoned publications of which `successor` is a retry.
-    fn release_abandoned_publications(&mut self, successor: &Provenance) {
+    /// Aborts the abandoned publications that have `provenance` and satisfy `is_replaced`.
+    fn release_abandoned_publications(
+        &mut self,
+        provenance: &Provenance,
+        is_replaced: impl Fn(&Publication) -> bool,
+    ) {
         let publications = Arc::make_mut(&mut self.publications);
-        publications.retain(|_, publication| {
-            publication.phase != Phase::Abandoned || publication.provenance != *successor
+        publications.retain(|_, own| {
+            own.phase != Phase::Abandoned || own.provenance != *provenance || !is_replaced(own)
         });
     }
 

@@ -19,7 +19,7 @@ use splitkey_link::PeerIdentity;
 use tokio::{sync::Mutex, time::sleep};
 
 use super::{Replicator, Reply, RequestError, admission::Admission};
-use crate::{clock::TimeBounds, expiry::REMOVAL_DESCRIPTION};
+use crate::{clock::TimeBounds, path_expiry::REMOVAL_DESCRIPTION};
 
 /// Batches of reserved blobs whose copies a commit counts at once.
 const COMMIT_CONCURRENCY: usize = 8;

@@ -9,7 +9,7 @@ use splitkey_catalog::{
 };
 
 use super::{Context, Reply};
-use crate::expiry::REMOVAL_DESCRIPTION;
+use crate::path_expiry::REMOVAL_DESCRIPTION;
 
 pub(super) async fn get_later_generations(
     context: Context,

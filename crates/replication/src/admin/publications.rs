@@ -196,7 +196,7 @@ pub(super) async fn begin_scoped(context: Context, request: BeginScoped) -> Repl
 pub(super) async fn begin_staged(context: Context, request: BeginStaged) -> Reply<BeginStaged> {
     context.replicator.adopt_bucket_if_new().await?;
     context
-        .wait_for_claims(request.begin.id, &context.create_staged_begin(&request)?)
+        .wait_for_claims(&request, &context.create_staged_begin(&request)?)
         .await;
     let _permit = context.admit_publication(&request.begin).await?;
     context.check_space_for_begin(&request).await?;

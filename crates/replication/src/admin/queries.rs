@@ -212,6 +212,17 @@ pub(super) async fn get_attributes(
 }
 
 pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
+    read_page(context, request, ReadDepth::NestedArchives).await
+}
+
+pub(super) async fn list_retained_page(
+    context: Context,
+    request: ListRetained,
+) -> Reply<ListRetained> {
+    read_page(context, request.list, ReadDepth::OwnArchive).await
+}
+
+async fn read_page(context: Context, request: List, max_depth: ReadDepth) -> Reply<List> {
     let List {
         generation,
         prefix,
@@ -221,7 +232,7 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
     let prefixes = std::slice::from_ref(&prefix);
     let depth = match scope {
         Scope::RetainedChangedSince(_) => ReadDepth::OwnArchive,
-        _ => ReadDepth::NestedArchives,
+        _ => max_depth,
     };
     let tree = context.read_tree(generation, prefixes, depth).await?;
     let other_tree = match scope {
@@ -239,7 +250,7 @@ pub(super) async fn list_page(context: Context, request: List) -> Reply<List> {
         Scope::Descendants => Tree::default(),
         Scope::ChangedSince(other_generation) | Scope::RetainedChangedSince(other_generation) => {
             context
-                .read_tree(other_generation, prefixes, ReadDepth::NestedArchives)
+                .read_tree(other_generation, prefixes, max_depth)
                 .await?
         }
     };

@@ -49,9 +49,7 @@ pub(super) async fn publish_small(context: Context, request: PublishSmall) -> Re
     }
     replicator.adopt_bucket_if_new().await?;
     let begin = context.create_staged_begin(&request.staged)?;
-    context
-        .wait_for_claims(request.staged.begin.id, &begin)
-        .await;
+    context.wait_for_claims(&request.staged, &begin).await;
     let _permit = context.admit_publication(&request.staged.begin).await?;
     // The separate requests cost several times as much, so an election alone must not lead to them.
     let Some(leader) = wait_for_leader(replicator).await else {

@@ -1,13 +1,13 @@
 //! `splitkey diff`
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{BufWriter, Write},
 };
 
 use splitkey_admin_api::publishing::{GetGeneration, Scope};
 use splitkey_catalog::state::{CatalogPath, Content};
-use splitkey_publisher::build_path_parser;
+use splitkey_publisher::{build_path_parser, report_omitted_archives};
 
 use super::ls::convert_to_json;
 use crate::admin::ConnectionOptions;
@@ -36,16 +36,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     // The old and the new content of each path.
     let mut versions: BTreeMap<CatalogPath, [Option<Content>; 2]> = BTreeMap::new();
-    let mut has_directory = false;
+    let (mut has_directory, mut omitted) = (false, BTreeSet::new());
     for (index, generation) in generations.into_iter().enumerate() {
         let own_entry = (session.get_entries(generation, std::slice::from_ref(prefix))).await?;
         has_directory |=
             (own_entry.iter().flatten()).any(|entry| entry.content == Content::Directory);
         let scope = Scope::ChangedSince(generations[1 - index]);
-        for (path, entry) in (session.list_entries(generation, prefix.clone(), scope)).await? {
+        for (path, entry) in
+            (session.list_retained_entries(generation, prefix, scope, &mut omitted)).await?
+        {
             versions.entry(path).or_default()[index] = entry.map(|entry| entry.content);
         }
     }
+    // A directory that leads to such an archive may only seem absent.
+    versions.retain(|path, _| !omitted.iter().any(|archive| archive.overlaps(path)));
+    report_omitted_archives(&omitted);
     anyhow::ensure!(
         has_directory,
         "--prefix {prefix} is a directory in neither generation"

@@ -1,10 +1,13 @@
 //! `splitkey ls`
 
-use std::io::{BufWriter, Write};
+use std::{
+    collections::BTreeSet,
+    io::{BufWriter, Write},
+};
 
 use splitkey_admin_api::publishing::Scope;
 use splitkey_catalog::state::{CatalogPath, Content, Escaped};
-use splitkey_publisher::{build_path_parser, format_unix_time};
+use splitkey_publisher::{build_path_parser, format_unix_time, report_omitted_archives};
 
 use crate::admin::ConnectionOptions;
 
@@ -50,9 +53,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let entries = match entry.content {
         Content::Directory => {
-            session
-                .list_entries(generation, arguments.path, scope)
-                .await?
+            let mut omitted = BTreeSet::new();
+            let entries =
+                (session.list_retained_entries(generation, &arguments.path, scope, &mut omitted))
+                    .await?;
+            report_omitted_archives(&omitted);
+            entries
         }
         _ => vec![(arguments.path, Some(entry))],
     };

@@ -13,10 +13,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use splitkey_catalog::state::{CatalogPath, Change};
 use splitkey_publisher::{
-    BucketSource, ChangeList, CommitOptions, Deletion, DeletionLimit, Hasher, ItemizedList, Lists,
-    MountPoints, PatternSet, Planner, PublishError, PublishRequest, PublishedDirectory,
-    ReplacementOptions, Scanner, Selection, SourceTree, SymlinkMapper, build_path_parser,
-    describe_publish, run_publication,
+    BucketSource, ChangeList, CommitOptions, Deletion, DeletionLimit, Hasher, ItemizedList,
+    LastComparison, Lists, MountPoints, PatternSet, Planner, PublishError, PublishRequest,
+    PublishedDirectory, ReplacementOptions, Scanner, Selection, SourceTree, SymlinkMapper,
+    build_path_parser, describe_publish, run_publication,
 };
 
 use crate::admin::ConnectionOptions;
@@ -213,6 +213,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let deletion = arguments.get_deletion(has_list);
     let mut mount_points = MountPoints::open(&std::path::absolute(directory)?, prefix);
     let (mut hashers, mut is_partial) = (HashMap::new(), false);
+    let mut last_comparison = LastComparison::default();
     let build_plan = async |planner: Planner<'_>| {
         planner.check_mutable_paths(mutable, immutable).await?;
         // Since the previous attempt, a symlink in any of the arguments may have moved.
@@ -256,7 +257,14 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
                 true => Hasher::without_cache_file(),
                 false => Hasher::open(&root, arguments.checksum),
             });
-        let comparison = (planner.compare_source(&scanner, hasher, !is_dry_run)).await?;
+        let comparison = (last_comparison.compare_source(
+            planner,
+            &scanner,
+            hasher,
+            !is_dry_run,
+            !is_partial && !is_dry_run && arguments.lists.remove_from.is_none(),
+        ))
+        .await?;
         let directories = &comparison.directories;
         let limit = DeletionLimit {
             max_file_count: arguments.max_delete,
@@ -275,7 +283,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         }
         let mut plan = planner
             .plan_publish(
-                &comparison,
+                comparison,
                 &scanner,
                 deletion,
                 listed_deletions.as_ref(),

@@ -292,6 +292,7 @@ fn resolve_takedowns(
     }
     if !blobs.is_empty() {
         let mut confirmation = TakedownConfirmation {
+            is_json: false,
             blobs: None,
             confirmed_paths: paths.iter().cloned().collect(),
             confirms_all,

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use serde_json::json;
 use splitkey_admin_api::publishing::GetTakedowns;
 use splitkey_catalog::state::CatalogPath;
 use splitkey_publisher::{
@@ -37,7 +38,13 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = arguments.connection.connect().await?;
     if arguments.list {
-        for blob in session.call(GetTakedowns {}).await? {
+        let blobs = session.call(GetTakedowns {}).await?;
+        if arguments.commit.json {
+            let objects = (blobs.iter()).map(|blob| json!({"hash": blob.hash, "size": blob.size}));
+            let object = json!({"takedowns": Vec::from_iter(objects)});
+            return Ok(writeln!(io::stdout(), "{object}")?);
+        }
+        for blob in blobs {
             writeln!(io::stdout(), "{} {}", blob.hash, blob.size)?;
         }
         return Ok(());
@@ -57,6 +64,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         blobs: None,
         confirmed_paths: arguments.paths.iter().cloned().collect(),
         confirms_all: arguments.yes || arguments.commit.dry_run,
+        is_json: arguments.commit.json,
     };
     let (commit, paths) = (&arguments.commit, &arguments.paths);
     let result = publish_plan(&session, commit, request, async |planner| {

@@ -170,8 +170,8 @@ impl CatalogState {
         }
     }
 
-    /// Tells whether every commit after `generation` is known not to overlap `prefix`. Without a prefix,
-    /// any commit counts.
+    /// Tells whether every commit after `generation` is known not to [count](Footprint::fails_condition_at) at
+    /// `prefix`. Without a prefix, any commit counts.
     pub fn is_unchanged_since(&self, generation: u64, prefix: Option<&CatalogPath>) -> bool {
         if self.earlier_format.is_some() {
             let mut view = self.clone();
@@ -181,8 +181,10 @@ impl CatalogState {
         }
         generation == self.generation
             || (generation < self.generation
-                && prefix.is_some()
                 && self.check_base_generation(generation).is_ok()
-                && !(self.records.commit_log).has_conflict(generation, prefix, |_| true))
+                && prefix.is_some_and(|own| {
+                    let is_conflict = |later: &Footprint| later.fails_condition_at(own);
+                    !(self.records.commit_log).has_conflict(generation, prefix, is_conflict)
+                }))
     }
 }

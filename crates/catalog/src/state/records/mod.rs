@@ -86,6 +86,8 @@ pub(super) struct Records {
 pub(super) struct EighthRecords {
     /// See [`CatalogState::get_restored_log`].
     pub restored_log: Arc<Vec<u8>>,
+    /// By nonce, of the claims that were created in this format.
+    pub claim_limits: Arc<BTreeMap<u128, claims::ClaimLimits>>,
 }
 
 /// Applying a command must be deterministic, must not panic, and must be harmless to repeat.

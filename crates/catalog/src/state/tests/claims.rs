@@ -161,3 +161,46 @@ fn loss_of_history_ends_claims() {
     (state.apply(Command::RecordHistoryLoss { time: NOW })).unwrap();
     assert!(state.can_commit(2, "d/a=2", "d/a", true));
 }
+
+/// B610.
+#[test]
+fn claim_leaves_its_uncompared_paths_to_others_from_format_8() {
+    for format in [FormatVersion::SEVENTH, FormatVersion::EIGHTH] {
+        let mut state = build_state_in(format, &["d/a=1 d/e/a=1"]);
+        let (id, _) = state.build_begin(1, "", "d", true);
+        let changes = [
+            Change::MarkUncompared(parse_path("d/e")),
+            Change::Remove(parse_path("d/a")),
+        ];
+        let claimed = ClaimedPaths::from_changes(&parse_path("d"), changes);
+        let renewal = ClaimCommand::create_renewal(id, "outer".into(), claimed, format);
+        state.apply(renewal.into()).unwrap();
+        let mut state = state.reload_snapshot();
+        let is_exempt = format == FormatVersion::EIGHTH;
+        assert_eq!(state.get_format_version(), format);
+        assert!(!state.clone().can_commit(2, "d/new=2", "d/new", true));
+        assert!(!state.clone().can_commit(2, "d/e/a=2", "d", true));
+        assert_eq!(
+            state.clone().can_commit(2, "d/e/a=2", "d/e", true),
+            is_exempt
+        );
+        assert_eq!(state.renew_claim_of(3, "d/e").is_ok(), is_exempt);
+    }
+}
+
+/// X610.
+#[test]
+fn queued_claims_of_one_author_end_together_from_format_8() {
+    for (format, expected) in [
+        (FormatVersion::SEVENTH, true),
+        (FormatVersion::EIGHTH, false),
+    ] {
+        let mut state = build_state_in(format, &["d/a=1"]);
+        for _ in 0..61 {
+            (1..=3).for_each(|nonce| drop(state.renew_claim_of(nonce, "d")));
+            state.advance_by(Duration::from_secs(10));
+            state = state.reload_snapshot();
+        }
+        assert_eq!(!state.can_commit(4, "d/a=2", "d/a", true), expected);
+    }
+}

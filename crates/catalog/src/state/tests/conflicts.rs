@@ -96,6 +96,36 @@ fn conditional_command_conflicts_with_every_change_whose_prefix_overlaps() {
     }
 }
 
+/// B608 and B609.
+#[test]
+fn commit_that_has_compared_nothing_fails_a_condition_only_by_its_changes() {
+    for (other_text, format, is_changed, is_conflict) in [
+        ("-e/a", FormatVersion::SEVENTH, false, true),
+        ("-e/a", FormatVersion::EIGHTH, false, false),
+        ("-d/b", FormatVersion::EIGHTH, true, true),
+    ] {
+        for own_text in ["", "d/a=2"] {
+            let mut state = build_state_in(format, &["d/a=1 d/b=1 e/a=1"]);
+            let mut changes = parse_changes(own_text).to_vec();
+            changes.push(Change::MarkCompared(parse_path("d/a")));
+            changes.push(Change::MarkConditional(parse_path("d")));
+            let id = (state.stage_scoped(Some("d"), changes.into(), NOW)).unwrap();
+            let other_id = state.stage_marked(other_text, "!/").unwrap();
+            state.apply(state.build_commit(other_id)).unwrap();
+            let mut state = state.reload_snapshot();
+            assert_eq!(
+                state.is_unchanged_since(1, Some(&parse_path("d"))),
+                !is_changed
+            );
+            assert_eq!(
+                state.apply(state.build_commit(id)).is_err(),
+                is_conflict,
+                "{other_text} {own_text}"
+            );
+        }
+    }
+}
+
 /// W231.
 #[test]
 fn hold_conflicts_only_with_holds_its_own_entry_and_later_changes() {

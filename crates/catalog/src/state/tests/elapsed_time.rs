@@ -148,3 +148,30 @@ fn migrated_counter_starts_at_the_last_commit() {
         Some(state.get_elapsed_time() + Duration::from_mins(1))
     );
 }
+
+/// B611.
+#[test]
+fn paused_stopwatch_adopts_only_what_its_peer_can_have_measured() {
+    let (mut state, start) = (CatalogState::new(), Instant::now());
+    let [mut running, mut paused]: [Stopwatch; 2] = Default::default();
+    let origin = paused.read_time(&state, start).unwrap().time;
+    state.start_duration();
+    running.read_time(&state, start);
+    let now = start + Duration::from_secs(15);
+    let reading = running.read_time(&state, now).unwrap();
+    assert_eq!(
+        paused.read_time(&state, now).unwrap().time,
+        origin + Duration::from_secs(1)
+    );
+    assert!(paused.take_time_loss() && !running.take_time_loss());
+    let mut later = state.clone();
+    later.start_duration();
+    for (state, seconds) in [(&later, 1), (&state, 15)] {
+        let mut stopwatch = Stopwatch::default();
+        stopwatch.adopt_reading(state, reading, now);
+        assert_eq!(
+            stopwatch.read_time(state, now).unwrap().time,
+            origin + Duration::from_secs(seconds)
+        );
+    }
+}

@@ -164,3 +164,48 @@ fn takedown_hides_content_at_every_path_until_it_is_lifted() {
         Err(Rejection::Conflict { .. })
     ));
 }
+
+/// B605.
+#[test]
+fn only_a_retry_releases_an_abandoned_publication_from_format_8() {
+    for (format, changes, is_reserved) in [
+        (FormatVersion::SEVENTH, "a/index=i", false),
+        (FormatVersion::EIGHTH, "a/index=i", true),
+        (FormatVersion::EIGHTH, "a/x=1 a/y=2 a/z=changed", false),
+    ] {
+        let mut state = create_state_in(format);
+        let id = state.stage_below("a", "a/index=i a/x=1 a/y=2 a/z=3");
+        state.apply(Command::Abandon { id }).unwrap();
+        let mut state = state.reload_snapshot();
+        let mut failed = state.clone();
+        let other_id = failed.stage_below("a", changes);
+        failed.apply(Command::Abandon { id: other_id }).unwrap();
+        assert_eq!(failed.get_reserved_blobs(id).is_some(), is_reserved);
+        state.publish_below("a", changes);
+        assert_eq!(
+            state.get_reserved_blobs(id).is_some(),
+            is_reserved,
+            "{format} {changes}"
+        );
+    }
+}
+
+/// B705.
+#[test]
+fn new_parent_replaces_no_immutable_path_from_format_8() {
+    for former in ["pool/a=1", "pool/a->b"] {
+        let mut state = build_state_in(
+            FormatVersion::SEVENTH,
+            &[&format!("{former} pool/d/a=1 !pool"), "-pool/a -pool/d"],
+        );
+        let earlier_id = state.stage_below("pool/a/v2", "pool/a/v2/x=2");
+        (state.apply(Command::RaiseFormat(FormatVersion::EIGHTH))).unwrap();
+        let outcome = state.stage_scoped(Some("pool/a/v2"), parse_changes("pool/a/v2/x=2"), NOW);
+        assert_eq!(outcome, Err(Rejection::Immutable(parse_path("pool/a"))));
+        state.publish_below("pool/d/v2", "pool/d/v2/x=2");
+        // A batch that format 7 has accepted commits on every origin.
+        for mut state in [state.reload_snapshot(), state] {
+            state.apply(state.build_commit(earlier_id)).unwrap();
+        }
+    }
+}

@@ -38,12 +38,12 @@ fn choose_file_time(blob: BlobRef, date: u64, published_at: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
 }
 
-/// Syncs the files, but not their directories. It writes all that it can before it fails for lost content.
+/// Syncs the files, but not their directories. After the inner error, it has written all but lost content.
 pub async fn download_files(
     session: &Session,
     generation: u64,
     files: &[FileDownload],
-) -> Result<()> {
+) -> Result<Result<()>> {
     let site_paths = Vec::from_iter(files.iter().map(|file| file.site_path.clone()));
     let request = |paths| GetAttributes { generation, paths };
     let attributes = session.call_in_batches(&site_paths, request).await?;
@@ -91,15 +91,21 @@ pub async fn download_files(
             return Err(error.into());
         }
     }
-    let result = session.download_blobs(&lost, write_pack).await;
-    for ExportedFile { path, .. } in lost.iter().flat_map(|blob| &files_by_blob[blob]) {
+    let result = match session.download_blobs(&lost, write_pack).await {
+        Err(error @ PublishError::Unavailable { .. }) => Err(error.into()),
+        result => Ok(result?),
+    };
+    for FileDownload {
+        site_path, path, ..
+    } in files.iter().filter(|_| result.is_err())
+    {
         if !path.exists() {
             print_diagnostic!(
-                "warning: {path:?} is absent: its content is lost, or a takedown has deleted it"
+                "warning: {path:?} is absent: the content of {site_path} is lost, or a takedown has deleted it"
             );
         }
     }
-    Ok(result?)
+    Ok(result)
 }
 
 struct ExportedFile {

@@ -49,25 +49,29 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         directory, prefix, ..
     } = arguments;
     let session = arguments.connection.connect().await?;
-    let find_generation = async || {
-        let (generation, entry) = session.find_entry(arguments.generation, &prefix).await?;
+    let find_generation = async |generation| {
+        let (generation, entry) = session.find_entry(generation, &prefix).await?;
         ensure!(
             entry.content == Content::Directory,
             "--prefix {prefix} is not a directory"
         );
         Ok(generation)
     };
-    let mut generation = find_generation().await?;
+    find_generation(arguments.generation).await?;
     let changed_directories = list_changed_ancestors(&directory)?;
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
     sync_directories(&changed_directories)?;
-    let lock = (arguments.update)
+    let _lock = (arguments.update)
         .then(|| update::lock_marker(&directory, &prefix))
         .transpose()?;
+    // A busy archive would thin the generation away during a long download.
+    let claim = match arguments.generation {
+        Some(_) => None,
+        None => session.claim_current_generation().await,
+    };
+    let claimed_generation = claim.as_ref().map(|claim| claim.id.base_generation);
     // Until the lock, another update can have written a later generation.
-    if lock.is_some() {
-        generation = find_generation().await?;
-    }
+    let generation = find_generation(arguments.generation.or(claimed_generation)).await?;
     let export = Export {
         session,
         generation,
@@ -75,10 +79,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         directory,
     };
     let summary = match arguments.update {
-        true => export.update_tree().await?,
-        false => export.write_tree().await?,
+        true => export.update_tree().await,
+        false => export.write_tree().await,
     };
-    Ok(writeln!(io::stdout(), "{summary}")?)
+    if let Some(claim) = claim {
+        claim.release(&export.session).await;
+    }
+    Ok(writeln!(io::stdout(), "{}", summary?)?)
 }
 
 impl Export {
@@ -126,7 +133,8 @@ impl Export {
         }
         let result = download_files(session, *generation, &files).await;
         sync_directories(&directories)?;
-        result.with_context(|| format!("the export in {directory:?} is incomplete"))?;
+        (result.and_then(|lost_result| lost_result))
+            .with_context(|| format!("the export in {directory:?} is incomplete"))?;
         Ok(format!(
             "exported {} files of generation {generation} to {directory:?}",
             files.len()

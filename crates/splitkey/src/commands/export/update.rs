@@ -63,11 +63,22 @@ impl Export {
                 Content::Directory => fs::create_dir(path)?,
             }
         }
-        if let Err(error) = download_files(session, *generation, &files).await {
-            remove_path(&staging_directory)?;
-            return Err(error.context(format!("{directory:?} was not changed")));
-        }
-        self.apply_update(&update, &staging_directory)?;
+        let lost_result = match download_files(session, *generation, &files).await {
+            Ok(lost_result) => lost_result,
+            Err(error) => {
+                remove_path(&staging_directory)?;
+                return Err(error.context(format!("{directory:?} was not changed")));
+            }
+        };
+        let lost_files = (files.iter()).filter(|file| lost_result.is_err() && !file.path.exists());
+        let lost_paths = BTreeSet::from_iter(lost_files.map(|file| &file.site_path));
+        self.apply_update(&update, &lost_paths, &staging_directory)?;
+        lost_result.with_context(|| {
+            format!(
+                "{directory:?} is at generation {generation}, but lacks {} files",
+                lost_paths.len()
+            )
+        })?;
         Ok(format!(
             "updated {directory:?} to generation {generation}: {} paths written, {} removed",
             update.written.len(),
@@ -75,15 +86,24 @@ impl Export {
         ))
     }
 
-    /// `staging_directory` has each of `update.written` under its index.
-    fn apply_update(&self, update: &TreeUpdate, staging_directory: &Path) -> Result<()> {
-        let (retyped, removed): (Vec<_>, Vec<_>) =
+    /// `staging_directory` has each of `update.written` under its index, except for `lost_paths`. Those lose their
+    /// earlier content, which may be taken down.
+    fn apply_update(
+        &self,
+        update: &TreeUpdate,
+        lost_paths: &BTreeSet<&CatalogPath>,
+        staging_directory: &Path,
+    ) -> Result<()> {
+        let (retyped, mut removed): (Vec<_>, Vec<_>) =
             (update.removed.iter()).partition(|path| update.written.contains_key(*path));
         let remove_paths = |paths: Vec<&CatalogPath>| {
             (paths.into_iter()).try_for_each(|path| remove_path(&self.get_local_path(path)))
         };
         remove_paths(retyped)?;
-        let mut renames = Vec::from_iter(update.written.keys().enumerate().map(|(index, path)| {
+        removed.extend(lost_paths);
+        let staged =
+            (update.written.keys().enumerate()).filter(|(_, path)| !lost_paths.contains(path));
+        let mut renames = Vec::from_iter(staged.map(|(index, path)| {
             (
                 staging_directory.join(index.to_string()),
                 self.get_local_path(path),
