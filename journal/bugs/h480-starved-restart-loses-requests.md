@@ -1,4 +1,4 @@
-# H480: origins that get no CPU time for a second fail a few first requests (open)
+# H480: origins that get no CPU time for a second fail a few first requests (partly open)
 
 - **Found by:** the fault suite, after [H402](h402-starved-restart-refusals.md)'s fix: `--seed 483 --origins 5`, a development build, at a load average of 430 on 32 cores.
 - **Symptom:** 12 requests failed during one round of healthy restarts. Ten first requests were closed without a response, and two got `no_quorum` after 7 s. The leader stayed.
@@ -11,6 +11,7 @@
      at a successor that is not yet a member. That lasted 10 s here, during which edges replaced silent links to three of the four other origins. The successor's barrier
      timeout had grown to 6 s with its election timeout, which fits the 7 s.
 - **Wrong guess:** that the successor announced itself as accepting too early. A shard starts without a quorum, and says so until a barrier succeeds.
-- **Options, neither built:** a longer silence before the close delays every client of a dead origin; operators can raise both timeouts. Preferring `Unresponsive` links would send clients to a
-  dead origin while a draining one can still answer, because `Status` does not tell a drain from a missing quorum.
-- **Test:** `H480`, one expected failure for each cause, with SIGSTOP for the starvation. The second kills and starts its origin instead of restarting it in place, so that its links to the others can be stalled first.
+- **Fix of the refusals:** while an origin that was accepting has been silent for under 10 s, an edge opens no connection at an origin that has never been accepting on its link. That tells a joining origin from a draining one without a new frame.
+- **Failed attempt at the closes:** keeping a connection without any response until its link had been silent for 10 s. The case passed. But with an origin that stayed paused, that request was closed after 10.05 s instead of 1.3 s,
+  which breaks the close within 2 s that lets every other client retry, and reaches pacman's own timeout. An edge cannot tell the two pauses apart in time, and no other origin can decrypt the request. Operators can raise `relay.silence_timeout`.
+- **Test:** `H480`, one case for each cause, with SIGSTOP for the starvation. The first is an expected failure. The second kills and starts its origin instead of restarting it in place, so that its links to the others can be stalled first.

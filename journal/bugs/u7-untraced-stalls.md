@@ -17,6 +17,19 @@ only then waits 2 s for its drain notice to reach the edges. New connections sta
 edges' new relay links to the old process, and was not built. A sole origin's fills still wait, and so does the first fill of an edge that had no connection to that origin.
 
 **Stalls of 13 s at 300 cold edges** did not recur at [100 edges with one starved region](../peak-misses.md#cold-edges). U7 then left the known issues, which was a mistake:
-that run missed the target itself, and 1,000 cold edges later stalled downloads for up to 21 s. It is open again.
+that run missed the target itself, and 1,000 cold edges later stalled downloads for up to 21 s. 
 
-**Test.** `U7` shows the restart's stall. The other items have none, because they have not been reproduced.
+**The stall of 21 s** matches the 20 s that an edge waited while it lacked CPU time, plus the 1 s for a holder. The run was not traced. One timer that was 80 ms late set that state for 4 s, so a machine that shares its cores was in it most of the time.
+Without it a reader could still wait 7 s for peers, 1 s for a holder and 8 s for each origin.
+Now the wait follows the mean lag of the timers, and a reader waits 2 s for a peer, 4 s for all peers and 4 s for an origin.
+
+| Variant | Simulation with a silent peer: copies of 400 segments; longest wait | `starve-edges`, all 24 edges on a contended CPU: copies; hedges |
+|---|---|---|
+| Before | At most 408; under 8 s | 1.00 in four runs; 7 to 16 |
+| Only the total, at 3.5 s; at 4 s | 412; 3.5 s, and 413; 4.3 s. Owners and their requesters reach the origin together | |
+| With 2 s for a peer, and 1.5 s between gateways; 50 times the mean lag | At most 408; under 5 s | 1.20 and 1.48; 220 and 311 |
+| The same with 150 times (chosen) | The same | 1.09 and 1.21; 168 and 175 |
+
+So a fleet that has almost no CPU time takes 10 to 20% more from the origins, and finishes in the same 37 to 40 s. An edge whose timers stay over 30 ms late on average still waits for over 5 s.
+
+**Test.** `U7` shows the restart's stall. `fill/simulation.rs` bounds the waits. The other items have none, because they have not been reproduced.

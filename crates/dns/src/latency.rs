@@ -18,6 +18,8 @@ const TIMELY_PROBE_SCORE: f64 = -0.5;
 const SUSPECT_SCORE: f64 = 2.0;
 const SLOW_SCORE: f64 = 5.0;
 const MAX_SCORE: f64 = 6.0;
+/// A pause of the edge ends overlapping probes together, so slow ones that end within this time count once.
+const MIN_SLOW_PROBE_SPACING: Duration = Duration::from_millis(100);
 /// A shorter episode is over before resolvers would see another answer.
 const MIN_EPISODE_DURATION: Duration = Duration::from_secs(2);
 
@@ -31,6 +33,8 @@ pub(crate) struct ProbeLatency {
     score: f64,
     /// When the first probe started since the score was last zero.
     episode_start_time: Option<Instant>,
+    /// When the last slow probe ended.
+    slow_probe_time: Option<Instant>,
     finding: Option<SlowCause>,
 }
 
@@ -46,7 +50,13 @@ impl ProbeLatency {
         let least_duration = current.min(self.least_durations[1].unwrap_or(current));
         self.mean_delay = (3 * self.mean_delay + (duration - least_duration)) / 4;
         let lateness =
-            duration.checked_sub(2 * least_duration + MARGIN + FLEET_DELAY_FACTOR * fleet_delay);
+            (self.get_timely_duration(fleet_delay)).and_then(|limit| duration.checked_sub(limit));
+        if lateness.is_some()
+            && (self.slow_probe_time.replace(now))
+                .is_some_and(|time| now < time + MIN_SLOW_PROBE_SPACING)
+        {
+            return;
+        }
         let addend = lateness.map_or(TIMELY_PROBE_SCORE, |time| 1.0 + time.as_secs_f64().min(1.0));
         self.score = (self.score + addend).clamp(0.0, MAX_SCORE);
         self.episode_start_time =
@@ -58,6 +68,12 @@ impl ProbeLatency {
             least_milliseconds: least_duration.as_millis() as u32,
         });
         self.finding = cause.or(self.finding).filter(|_| is_slow);
+    }
+
+    /// Returns the duration beyond which a probe is slow, or `None` before the first one.
+    pub fn get_timely_duration(&self, fleet_delay: Duration) -> Option<Duration> {
+        let least_duration = self.least_durations.into_iter().flatten().min()?;
+        Some(2 * least_duration + MARGIN + FLEET_DELAY_FACTOR * fleet_delay)
     }
 
     /// Whether further probes would soon decide.
@@ -137,6 +153,18 @@ mod tests {
                 assert_eq!(latency.get_finding(), None);
             }
         }
+    }
+
+    #[test]
+    fn overlapping_probes_that_a_pause_ends_together_count_once() {
+        let (mut latency, start_time) = (ProbeLatency::default(), Instant::now());
+        latency.record_probe(Duration::from_millis(5), Duration::ZERO, start_time);
+        for index in 0..5 {
+            let duration = Duration::from_millis(2900) - CONFIRMATION_INTERVAL * index;
+            let now = start_time + Duration::from_millis(4000 + 10 * u64::from(index));
+            latency.record_probe(duration, Duration::ZERO, now);
+        }
+        assert_eq!(latency.get_finding(), None);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use splitkey_admin_api::{
     evidence::{GetSteeringReport, SteeringReport},
@@ -44,6 +44,8 @@ const REPORT_DELAY: Duration = Duration::from_secs(8);
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Replaces it after a slow probe, until further ones have decided.
 pub(crate) const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
+/// The probes that may overlap a slow one, each after [`CONFIRMATION_INTERVAL`].
+const MAX_EXTRA_PROBE_COUNT: usize = 4;
 const TABLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A restarted origin lists few edges at first, so an edge is dropped only when the replies omit it
 /// for this many table intervals.
@@ -376,18 +378,41 @@ async fn run_probes(
     address: SocketAddr,
     health: Arc<Mutex<Health>>,
 ) {
-    loop {
+    let time_probe = async || {
         let start_time = Instant::now();
         let result = state.settings.load_full().prober.probe_edge(address).await;
+        if result.is_ok() {
+            let fleet_delay = *slow_edges.fleet_delay.lock();
+            (health.lock().latency).record_probe(start_time.elapsed(), fleet_delay, Instant::now());
+        }
+        result
+    };
+    loop {
+        let overlap_probes = async {
+            let fleet_delay = *slow_edges.fleet_delay.lock();
+            let timely_duration = health.lock().latency.get_timely_duration(fleet_delay);
+            sleep(timely_duration.unwrap_or(Duration::MAX)).await;
+            let probes = (1..=MAX_EXTRA_PROBE_COUNT as u32).map(async |index| {
+                sleep(CONFIRMATION_INTERVAL * index).await;
+                if health.lock().is_healthy() && !slow_edges.has_common_cause.load(Relaxed) {
+                    let _ = time_probe().await;
+                }
+            });
+            FuturesUnordered::from_iter(probes).count().await;
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            result = time_probe() => result,
+            result = overlap_probes => result,
+        };
         let mut interval = PROBE_INTERVAL;
         {
             let mut health = health.lock();
-            if result.is_ok() {
-                let fleet_delay = *slow_edges.fleet_delay.lock();
-                (health.latency).record_probe(start_time.elapsed(), fleet_delay, Instant::now());
-                if health.latency.is_undecided() && !slow_edges.has_common_cause.load(Relaxed) {
-                    interval = CONFIRMATION_INTERVAL;
-                }
+            if result.is_ok()
+                && health.latency.is_undecided()
+                && !slow_edges.has_common_cause.load(Relaxed)
+            {
+                interval = CONFIRMATION_INTERVAL;
             }
             let had_error = health.error.is_some();
             health.record_probe(result, Instant::now());

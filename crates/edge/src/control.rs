@@ -34,6 +34,8 @@ use crate::{
 };
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// An edge is not ready once all its heartbeats have failed for this long.
+const MAX_HEARTBEAT_OUTAGE: Duration = Duration::from_secs(10);
 /// A new edge polls the membership at this interval for [`START_UP_TIME`], so that edges started
 /// together agree on segment owners before their first fill.
 const START_UP_INTERVAL: Duration = Duration::from_millis(150);
@@ -78,6 +80,8 @@ struct ControlState {
     members: watch::Sender<Arc<Vec<Member>>>,
     token_keys: TokenKeys,
     membership: Mutex<Membership>,
+    /// When the first heartbeat failed since the last one to any origin succeeded.
+    heartbeat_failure_time: Mutex<Option<Instant>>,
     stop_signal: CancellationToken,
 }
 
@@ -106,6 +110,7 @@ impl Control {
             members: watch::Sender::default(),
             token_keys: TokenKeys::open(&config.data_directory),
             membership: Mutex::default(),
+            heartbeat_failure_time: Mutex::default(),
             stop_signal: CancellationToken::new(),
         }))
     }
@@ -136,6 +141,12 @@ impl Control {
     /// Returns whether the edge has learned the fleet's membership.
     pub fn is_ready(&self) -> bool {
         self.0.membership.lock().is_settled
+    }
+
+    /// Origins that refuse the heartbeats refuse fills too, even if relay links are still open.
+    pub fn is_heard(&self) -> bool {
+        (self.0.heartbeat_failure_time.lock())
+            .is_none_or(|time| time.elapsed() < MAX_HEARTBEAT_OUTAGE)
     }
 
     /// See [`TokenKeys::get_key`].
@@ -314,6 +325,10 @@ impl HeartbeatSender {
                 _ => {}
             }
             is_failing = result.is_err();
+            {
+                let mut failure_time = self.state.heartbeat_failure_time.lock();
+                *failure_time = is_failing.then(|| failure_time.unwrap_or_else(Instant::now));
+            }
             source_guard = source_guard.filter(|_| !is_failing);
             let is_starting =
                 self.start_time.elapsed() < START_UP_TIME && (is_failing || source_guard.is_some());

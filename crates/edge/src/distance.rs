@@ -70,9 +70,14 @@ impl MinRoundTrip {
         *least_sample = sample.min(*least_sample);
         let nanoseconds = estimate.min(sample).as_nanos() as u64;
         self.nanoseconds.store(nanoseconds.max(1), Relaxed);
-        let mut send_time = self.latest_send_time.lock();
-        *send_time = now.checked_sub(sample).max(*send_time);
-        (self.unanswered_probe_time.lock()).take_if(|time| Some(*time) <= *send_time);
+        self.record_answer(now.checked_sub(sample).unwrap_or(now));
+    }
+
+    /// Records the answer to a request that was sent at `send_time`.
+    pub fn record_answer(&self, send_time: Instant) {
+        let mut latest_time = self.latest_send_time.lock();
+        *latest_time = Some(send_time).max(*latest_time);
+        (self.unanswered_probe_time.lock()).take_if(|time| *time <= send_time);
     }
 
     pub fn record_probe_start(&self, now: Instant) {

@@ -197,6 +197,10 @@ impl EdgeNode {
             self.control.is_ready(),
             "no origin has sent the fleet's membership"
         );
+        ensure!(
+            self.control.is_heard(),
+            "no origin accepts this edge's heartbeats"
+        );
         let load = self.relay.get_load();
         ensure!(
             load.connection_count < load.connection_limit,

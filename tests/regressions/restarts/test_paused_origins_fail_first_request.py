@@ -66,7 +66,7 @@ def test_paused_origin_loses_first_request() -> None:
         require_condition(status == 200, f"GET /hello.txt got status {status}")
 
 
-@pytest.mark.bug("H480", xfail=True)
+@pytest.mark.bug("H480")
 def test_paused_origins_leave_request_to_joining_origin() -> None:
     """Trigger: one of three origins has restarted and is not yet a member, since its links to the others are stalled.
     The others pause for over `relay.failover_timeout`, and a client connects.

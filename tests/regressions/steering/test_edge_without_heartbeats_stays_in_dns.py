@@ -79,5 +79,6 @@ def test_edge_without_heartbeats_stays_in_dns():
             run_checked(cluster, "edges drain", edge["name"])
         has_left = wait_until(lambda: edge["ip"] not in server.list_addresses(), 15)
         stop_event.set()
+        assert IS_CONTROL or wait_until(lambda: get_readiness(cluster, edge)[0] == 503, 30), "the edge stays ready"
         log_line(cluster.run_command("edges list").output)
         assert has_left, f"15 s after its drain, DNS still names the edge, at which new files got {outcomes}"

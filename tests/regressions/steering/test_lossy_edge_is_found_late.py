@@ -1,8 +1,8 @@
 """H490: an edge that loses 15% of its packets can keep its clients for over 5 s.
 
 Trigger: that loss in both directions of the first of four edges' HTTPS port.
-Expected: `status` names it as slow, which also drains its connections, within TIMEOUT_SECONDS. Got: it often takes longer,
-because an address has one probe at a time, and each takes up to 3 s. --control expects no finding without the loss.
+Expected: `status` names it as slow, which also drains its connections, within TIMEOUT_SECONDS. Got: it sometimes takes longer,
+because each probe takes up to 3 s. --control expects no finding without the loss.
 """
 
 import time

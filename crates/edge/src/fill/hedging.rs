@@ -34,8 +34,10 @@ const MAX_BYPASS_TIME: Duration = Duration::from_secs(8);
 /// The wait for a peer that is asked after that, such as the holder that the origin names.
 const OVERDUE_WAIT: Duration = Duration::from_secs(1);
 /// An edge that lacks CPU time is itself the bottleneck, and a hedge would only add work. It waits for
-/// [`WAKE_UPS_PER_ROUND_TRIP`] times the mean lag of its timers, up to this limit.
+/// [`STARVED_WAIT_FACTOR`] times the mean lag of its timers, up to this limit.
 const MAX_STARVED_WAIT: Duration = Duration::from_secs(20);
+/// Run queues delay some fills far longer than the mean.
+const STARVED_WAIT_FACTOR: u32 = 3 * WAKE_UPS_PER_ROUND_TRIP;
 /// A deadline depends on other fills and on waiters, so it is computed again at this interval.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
@@ -363,7 +365,7 @@ impl Hedging {
                 let sample = timer_lag.min(2 * MAX_STARVED_WAIT / WAKE_UPS_PER_ROUND_TRIP);
                 health.timer_lag = (health.timer_lag * 7 + sample) / 8;
             }
-            let starved_wait = (health.timer_lag * WAKE_UPS_PER_ROUND_TRIP).min(MAX_STARVED_WAIT);
+            let starved_wait = (health.timer_lag * STARVED_WAIT_FACTOR).min(MAX_STARVED_WAIT);
             let round_trip = health.get_round_trip(distance, self.is_bulk);
             round_trip.record_lower_bound(timer_lag * WAKE_UPS_PER_ROUND_TRIP);
             let mut deadline = self.compute_deadline(round_trip, &node, wait_start);

@@ -168,7 +168,10 @@ impl Prober {
             known_version: self.gateways.version,
             is_first: !self.has_answered,
         };
+        let sent_at = Instant::now();
         let (reply, _) = self.send_probe(&probe).await?;
+        // It may have included handshakes, so it is no sample.
+        self.round_trip.record_answer(sent_at);
         probe.nonce = Some(reply.nonce);
         let sent_at = Instant::now();
         let (reply, interval) = self.send_probe(&probe).await?;

@@ -96,6 +96,8 @@ pub(super) struct Link {
     /// Calls of [`Self::send_request`] since the caller last reset it.
     pub request_count: u64,
     is_accepting: Option<bool>,
+    /// Some `Status` has been positive.
+    has_accepted: bool,
     pub liveness: Liveness,
     /// When the latest byte arrived.
     pub input_time: Instant,
@@ -139,6 +141,7 @@ impl Link {
             read_schedule: ReadSchedule::new(now),
             request_count: 0,
             is_accepting: None,
+            has_accepted: false,
             liveness: Liveness::Responsive,
             input_time: now,
             has_connections: false,
@@ -351,6 +354,17 @@ impl Link {
 
     pub fn handle_status(&mut self, is_accepting: bool) {
         self.is_accepting = Some(is_accepting);
+        self.has_accepted |= is_accepting;
+    }
+
+    /// Whether the origin has lacked a quorum since the link was opened, unlike one that drains.
+    pub fn is_joining(&self) -> bool {
+        !self.has_accepted
+    }
+
+    /// Whether the origin took connections until it fell silent, and clients may still wait for it.
+    pub fn may_resume(&self) -> bool {
+        self.is_accepting == Some(true) && self.get_health() == LinkHealth::Unresponsive
     }
 
     /// `least_latency` is that of the worker's nearest origin.

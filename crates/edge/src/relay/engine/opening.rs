@@ -67,13 +67,18 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
         excluded_link: Option<usize>,
         now: Instant,
     ) -> bool {
+        // A joining origin can serve only once the silent ones answer, and until then it refuses.
+        let may_resume = self.links.iter().any(|(_, link)| link.may_resume());
+        let is_excluded = |link_index, link: &Link| {
+            Some(link_index) == excluded_link || may_resume && link.is_joining()
+        };
         let healths = (self.links.iter())
-            .filter(|&(link_index, _)| Some(link_index) != excluded_link)
+            .filter(|&(link_index, link)| !is_excluded(link_index, link))
             .map(|(_, link)| link.get_health());
         let prefix = ClientPrefix::new(self.connections[index].address.ip());
         let health = healths.fold(min_health, LinkHealth::max);
         let is_usable = |link_index, link: &Link| {
-            Some(link_index) != excluded_link
+            !is_excluded(link_index, link)
                 && link.get_health() == health
                 && link.backoff.allows_connection(prefix, now)
         };
