@@ -22,6 +22,9 @@ use super::ContentSource;
 
 /// An empty queue keeps a buffer of at most this capacity, enough for a small response.
 const RETAINED_CAPACITY: usize = 1024;
+/// Up to this length, which covers a new body's window, raw data grows by a quarter at a time. The origins
+/// allow few longer queues, and those would be copied too often.
+const MAX_TIGHT_LENGTH: usize = 640 << 10;
 
 pub(super) struct SendQueue<Source: ContentSource> {
     instructions: VecDeque<Instruction<Source>>,
@@ -144,7 +147,7 @@ impl<Source: ContentSource> SendQueue<Source> {
 
     pub fn push_raw(&mut self, bytes: &[u8]) {
         // `BytesMut` would grow to up to four times a passthrough body's window.
-        if !self.data.is_empty() && !self.data.try_reclaim(bytes.len()) {
+        if (1..MAX_TIGHT_LENGTH).contains(&self.data.len()) && !self.data.try_reclaim(bytes.len()) {
             let mut data = BytesMut::with_capacity(self.data.len() * 5 / 4 + bytes.len());
             data.extend_from_slice(&self.data);
             self.data = data;
