@@ -15,6 +15,7 @@ that charges prefixes also has a hard limit for the edge. The list comes from th
 | Pool | Charges | A party beyond its share |
 |---|---|---|
 | Connections, their memory, handshakes | Prefix and edge | Is refused before the handshake, and its idle connections close first (H630) |
+| Connections of downloads that must move to a full origin | Prefix and edge | Waits for room |
 | Unread responses | Prefix and edge | Waits for its own credits |
 | Refusals of long downloads | Prefix and edge | Gets a longer `Retry-After`, and then loses its handshakes (H633) |
 | Outage reserves | Prefix and edge | Gets shorter reserves |
