@@ -54,6 +54,7 @@ seen once) and T (faults of the tests).
 - [Admission control](admission.md)
 - [Clients that edges cannot serve: a fair passthrough budget, overflow and plain HTTP](passthrough-fairness.md)
 - [Goodput under overload](overload.md)
+- [Three times the capacity, and outages under load](overload-limits.md)
 - [Charging what a request costs](resource-limits.md)
 - [Shared pools, and whom each charges](shared-pools.md)
 - [Moving downloads, and balancing origins by committed demand](balancing.md)

@@ -12,3 +12,7 @@
 ## Still open
 
 `test_remote_reads_are_never_refused.py` shows the remainder as an expected failure: 30 of 40 admitted downloads took over 15 s.
+
+**Failed attempt.** `experiments/overload/limit-starting-reads.patch` starts a response only when one of four permits is free, and holds that until the first segment has arrived. The others get 503 after 6 s.
+Then 28 to 30 of the 40 were refused, but the last admitted download took 12 to 15 s, and 2 of 20 runs still failed. Starts continue for those 6 s, and the edge probably fills from the same slow peers.
+It would also refuse responses that now finish, on a distant full origin or while all disks are slow. So it was not kept. Left to try: refuse at once, by the measured rate of the peers.

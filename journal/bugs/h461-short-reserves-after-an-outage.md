@@ -24,3 +24,9 @@ The edge had moved 32 and 38 downloads when the second outage began, and the oth
 
 So balancing does react, but gradually, and the reported capacity is above what the origin achieves. The estimate's averaging time of 20 s may explain the latter, since the throttle starts
 only 3 s before the first outage; that was not tested. Neither were the default reserve of 2 minutes and an interval of 55 s, which gives balancing four times as long.
+
+## Under load
+
+[Four origins with a small tag capacity](../overload-limits.md#an-origins-death-and-two-outages) reproduce the losses with the default reserve, without a starved origin. After one has died, the two outages lose
+no old download at 52% of the original capacity, up to 34 of 266 at 70%, and 164 of 385 at 100%. The cause is the lack of spare capacity. The losses remain with [H628](h628-full-origins-cut-moving-downloads.md) fixed,
+so it does not explain them. That page has a failed attempt, and what is left to try.

@@ -40,3 +40,9 @@ a missed deadline. Alternating runs of the test's load for 15 s, at a load avera
 It gains nothing, and was not kept. Without CPU priority, both stalled for up to 5 to 6 s. This origin tags 50 to 90 MB/s, under 2% of the nominal rate, and a second's arrivals are twice what it can carry.
 Only a lower first guess would refuse them in time, and that [refuses bursts](../release-day.md#admission-follows-the-reserves) on every healthy origin, whose retries wait 1 to 5 s.
 An origin with a whole core has [no stall](../peak-misses.md#overload).
+
+## Shorter downloads
+
+At [three times the tag capacity](../overload-limits.md), 474 downloads were admitted for a capacity of 306, and 11 stalled for up to 6 s. A quarter of them were ranges of under 64 MiB, which only a lateness of 2 s
+refused. At so low a rate of admissions every new prefix also counted as light, which made that 8 s. A new prefix now counts with the cost of its request, and while tags are late and such
+downloads are many, those over 16 MiB are admitted by the committed demand too. That does not change the first second of a new origin, so the case remains a race.

@@ -95,6 +95,10 @@ impl Work {
         self.cost += cost;
     }
 
+    pub fn has_queue(&self, queue: Queue) -> bool {
+        self.queues[queue as usize]
+    }
+
     pub fn add_queue(&mut self, queue: Queue) {
         self.queues[queue as usize] = true;
     }
@@ -165,7 +169,7 @@ impl Controller {
             decide(
                 &self.delays,
                 work,
-                (self.heavy_clients.get_delay_fraction(client, 1)).max(MIN_DELAY_FRACTION),
+                (self.heavy_clients.get_delay_fraction(client, work.cost)).max(MIN_DELAY_FRACTION),
             )
         });
         if decision == Err(Refusal::Handshakes) {
@@ -230,6 +234,20 @@ mod tests {
             let check = |index| controller.check_work(create_prefix(index), &Work::CONNECTION, now);
             assert_eq!([0, 255].map(check).map(|result| result.is_ok()), expected);
         }
+    }
+
+    #[test]
+    fn new_client_is_not_light_if_its_response_costs_as_much_as_the_recent_ones() {
+        let (mut controller, now) = (Controller::default(), Instant::now());
+        let works = [1 << 20, 32 << 20].map(|length| {
+            let mut work = Work::for_response(Stage::FirstRequest, length);
+            work.add_queue(Queue::BulkTags);
+            work
+        });
+        (1..8).for_each(|index| controller.record_work(create_prefix(index), &works[1]));
+        controller.report_delay(Queue::BulkTags, Duration::from_secs(3));
+        let results = works.map(|work| controller.check_work(create_prefix(0), &work, now));
+        assert_eq!(results, [Ok(()), Err(Refusal::TagWork)]);
     }
 
     #[test]

@@ -515,7 +515,9 @@ impl Established {
         peer.controller
             .check_work(self.client.prefix, &work, *now)?;
         let is_long_download = mode == Mode::Split && length > LONG_DOWNLOAD_LENGTH;
-        if is_long_download {
+        // While tags are late, shorter downloads count too if they are many. Ordinary packages never do.
+        if is_long_download || work.has_queue(Queue::BulkTags) && length > LONG_DOWNLOAD_LENGTH / 4
+        {
             // Late tags disprove the last measurement, and a burst admits hundreds before the next.
             let handle = &environment.handle;
             if !handle.get_lateness(peer.tag_link, Source::Disk).is_zero() {
