@@ -14,4 +14,17 @@
 
 ## Still open
 
-Origins that were starved further had no leader for 20 s, lost their quorum, and left publishers unanswered ([leader failover](../leader-failover.md)). No test shows that.
+Before the fourth cause was fixed, origins that were starved further had no leader for 20 s ([leader failover](../leader-failover.md)). An attempt to show that again failed. It ran the case with longer stops
+and without the restarts, on a release build at a load average of over 100, once for each row:
+
+| Origins; longest stop; longest run | Elections | Longest time without a leader | 503s | Failed publishes | Election timeouts at the end |
+|---|---|---|---|---|---|
+| 5; 1 s; 0.4 s | 1 in 40 s | Not taken | 0 | Not taken | 2.7 to 5.4 s |
+| 5; 1.5 s; 0.3 s | 2 in 40 s | Not taken | 0 | 0 of 21 | 7.3 to 8.4 s |
+| 8; 1.5 s; 0.3 s | 2 in 90 s | 6.5 s | 0 | 0 of 37 | 6.7 to 8.6 s |
+| 8; 2 s; 1 s | 4 in 90 s | 5.4 s | 0 | 0 of 60 | 2 to 12 s |
+
+With stops of over a second, 5 to 13% of the requests had their connection closed without a complete response. The cause was not traced.
+
+The slow failover after the load remains, and the last column shows that it can exceed 2 s: a sustained round trip raises the timeout without a limit. A shorter minute would only shorten that period,
+and costs an election at each change. It was not tried.

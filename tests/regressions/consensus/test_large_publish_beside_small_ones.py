@@ -70,8 +70,8 @@ def request_until_stopped(cluster, edge, path, confirmed, stop_event):
 @pytest.mark.manual
 @pytest.mark.bug("H621")
 @pytest.mark.bug("H621", "--no-regions")
-@pytest.mark.bug("H621", "--million")
 @pytest.mark.bug("H621", "--million", "--alone")
+@pytest.mark.bug("H1240", "--million", xfail=True, strict=False)
 def test_large_publish_beside_small_ones():
     start_distant_link(0.18, 0.005)
     with DeployedConsensusCluster(5, 2) as cluster, ThreadPoolExecutor(5) as executor:

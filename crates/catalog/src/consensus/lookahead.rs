@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::node::Node;
@@ -38,7 +39,7 @@ impl Node {
             tokio::select! {
                 _ = commits.changed() => {}
                 _ = states.changed(), if log_id < committed => {}
-                Some(()) = async { Some(sleep_until(deadline?).await) } => {}
+                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {}
             }
         }
     }

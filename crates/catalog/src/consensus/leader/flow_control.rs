@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use splitkey_link::Endpoint;
 use tokio::{
     sync::{RwLock, RwLockReadGuard, RwLockWriteGuard},
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -32,9 +32,8 @@ const WINDOW_LENGTH: u64 = 2 << 20;
 const MAX_AWAITED_LENGTH: u64 = 4 * WINDOW_LENGTH;
 /// Nothing waits for a member that has been silent for this many configured election timeouts.
 const SILENCE_FACTOR: u32 = 4;
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Leaves the proposer half of its [`COMMIT_TIMEOUT`](crate::consensus::config::COMMIT_TIMEOUT).
-const MAX_WAIT_DURATION: Duration = Duration::from_secs(15);
+/// Leaves the proposer a third of its [`COMMIT_TIMEOUT`](crate::consensus::config::COMMIT_TIMEOUT).
+const MAX_WAIT_DURATION: Duration = Duration::from_secs(20);
 /// How long a large batch waits for the changes in progress, and later changes for that batch.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -101,7 +100,7 @@ impl Node {
             let is_stalled = tokio::select! {
                 biased;
                 () = self.wait_for_match(raft, node_id, required_count) => false,
-                is_stalled = self.poll_log_length(node_id, &member.endpoint, required_count) => is_stalled,
+                () = self.poll_log_length(node_id, &member.endpoint, required_count) => false,
                 () = sleep(MAX_WAIT_DURATION) => true,
             };
             if is_stalled && stalled_ids.lock().insert(node_id) {
@@ -126,16 +125,9 @@ impl Node {
         while is_awaited(&receiver.borrow_watched()) && receiver.changed().await.is_ok() {}
     }
 
-    /// Returns false once `node_id` has `entry_count` entries in memory, which its disk does not delay, or has
-    /// restarted. Returns true once its log has not grown for [`STALL_TIMEOUT`].
-    async fn poll_log_length(
-        &self,
-        node_id: NodeId,
-        endpoint: &Endpoint,
-        entry_count: u64,
-    ) -> bool {
-        let (mut known_count, mut progress_time) = (0, Instant::now());
-        while progress_time.elapsed() < STALL_TIMEOUT {
+    /// Returns once `node_id` has `entry_count` entries in memory, which its disk does not delay, or has restarted.
+    async fn poll_log_length(&self, node_id: NodeId, endpoint: &Endpoint, entry_count: u64) {
+        loop {
             sleep(RETRY_INTERVAL).await;
             // A cancelled request would close its connection.
             let (transport, endpoint) = (self.transport.clone(), endpoint.clone());
@@ -143,17 +135,11 @@ impl Node {
                 let timeout = transport.get_request_timeout();
                 (transport.call::<Position>(&endpoint, &Request::GetPosition, timeout)).await
             });
-            let Ok(Ok(position)) = task.await else {
-                continue;
-            };
-            let count = position.last_log_id.next_index();
-            if count >= entry_count || position.node_id != node_id {
-                return false;
-            }
-            if std::mem::replace(&mut known_count, count) < count {
-                progress_time = Instant::now();
+            if let Ok(Ok(position)) = task.await
+                && (position.last_log_id.next_index() >= entry_count || position.node_id != node_id)
+            {
+                return;
             }
         }
-        true
     }
 }

@@ -1,6 +1,7 @@
 //! The leader's side of regional barriers: it keeps the read groups current, and commits a change of
 //! responses only after every group has acknowledged a `Prepare`.
 
+mod acknowledgement;
 mod leader_placement;
 mod open_changes;
 mod plan;
@@ -26,7 +27,7 @@ use super::{
     node::{Node, Raft},
     storage::Applied,
     transport::retry_until,
-    types::{LogId, NodeId, Proposal, RaftMetrics, get_newest_members},
+    types::{NodeId, Proposal, RaftMetrics, get_newest_members},
 };
 use crate::state::{Command, FormatVersion, GroupLayout, GroupMember, ReadGroupCommand};
 
@@ -80,21 +81,6 @@ fn describe_silent_groups(layout: &GroupLayout, regions: &Regions) -> String {
 }
 
 impl Node {
-    /// Answers [`Request::AcknowledgeEntry`]. The group's barriers then wait for `log_id`, so a member that
-    /// lags first applies it: that delays the change, and not its readers.
-    pub async fn acknowledge_applied_entry(&self, member: NodeId, log_id: Option<LogId>) {
-        if self.get_position().node_id == member {
-            let mut states = self.storage.state.subscribe_applied();
-            let wait_for_entry = async {
-                let _ = states
-                    .wait_for(|applied| applied.progress.log_id >= log_id)
-                    .await;
-            };
-            let _ = timeout(self.config.get_request_timeout() / 4, wait_for_entry).await;
-        }
-        self.position.lock().acknowledge_entry(member, log_id);
-    }
-
     /// Returns whether one of `members`, or the successor of one, has acknowledged `applied`.
     async fn request_acknowledgement(&self, members: &[GroupMember], applied: &Applied) -> bool {
         let log_id = applied.progress.log_id;
