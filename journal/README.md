@@ -80,6 +80,7 @@ seen once) and T (faults of the tests).
 
 - [Read barrier](read-barrier.md)
 - [Regional barriers](regional-barriers.md)
+- [Large publishes and unrelated requests](large-publishes.md)
 - [Leader failover and large catalogs](leader-failover.md)
 - [Slow origins](slow-origins.md)
 - [Rejoin and recovery](rejoin-and-recovery.md)
