@@ -8,8 +8,8 @@ import pytest
 from regressions.support.case import ARGUMENTS, IS_CONTROL
 
 
-@pytest.mark.bug("B726", "2097152", xfail=True)
-@pytest.mark.bug("B726", '"16Gb"', xfail=True)
+@pytest.mark.bug("B726", "2097152")
+@pytest.mark.bug("B726", '"16Gb"')
 def test_catalog_cache_size_needs_no_unit(cluster):
     origin, value = cluster.origins[0], ARGUMENTS[0]
     if IS_CONTROL:

@@ -40,6 +40,7 @@ pub struct ConsensusConfig {
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub read_group_lease: Option<Duration>,
     /// Memory for the catalog's pages. A request whose path is not among them waits for the disk.
+    #[serde(deserialize_with = "splitkey_link::deserialize_size")]
     pub catalog_cache_size: ByteSize,
     /// The top-level key `region` of the origin's configuration.
     #[serde(skip)]
