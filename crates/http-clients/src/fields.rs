@@ -15,6 +15,7 @@ pub(super) enum Name {
     Host,
     IfModifiedSince,
     IfNoneMatch,
+    IfRange,
     Range,
     SecFetchMode,
     UserAgent,
@@ -32,7 +33,7 @@ impl Name {
             4 => &[("host", Host)],
             5 => &[("range", Range)],
             6 => &[("accept", Accept)],
-            8 => &[("cdn-loop", Intermediary)],
+            8 => &[("if-range", IfRange), ("cdn-loop", Intermediary)],
             9 => &[("forwarded", Intermediary), ("x-real-ip", Intermediary)],
             10 => &[("user-agent", UserAgent), ("connection", Connection)],
             11 => &[("want-digest", WantDigest)],
@@ -117,6 +118,13 @@ impl<'a> Fields<'a> {
             .skip(self.get_index(Accept).map_or(usize::MAX, usize::from))
             .filter(|name| !matches!(name, Host | Authorization));
         names.take(3).eq(&[Accept, AcceptEncoding, Connection])
+    }
+
+    /// wget puts the `Range` of a retry before `Accept`, and can send `If-Range` only after it, with `--header`.
+    pub fn excludes_wget_retry(&self) -> bool {
+        let accept_index = self.get_index(Accept);
+        self.get_index(Range) > accept_index
+            || (self.contains(IfRange) && self.get_index(IfRange) < accept_index)
     }
 
     /// squid appends these to its client's fields, even if it is configured not to name itself.

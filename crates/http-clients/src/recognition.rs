@@ -62,7 +62,9 @@ pub fn recognize_client(headers: &[Header], is_http_1_0: bool) -> Capabilities {
         if !fields.contains(Range) || capabilities.contains(WGET) {
             capabilities |= Capabilities::NEEDS_CONTENT_RANGE;
         }
-        capabilities |= Capabilities::LOSES_OFFSET_AT_REDIRECT;
+        if !fields.excludes_wget_retry() {
+            capabilities |= Capabilities::LOSES_OFFSET_AT_REDIRECT;
+        }
     }
     capabilities
 }

@@ -130,6 +130,24 @@ fn renamed_programs_are_recognized_by_their_fields() {
 }
 
 #[test]
+fn only_a_range_in_the_position_of_wget_loses_its_offset() {
+    let defaults = "Accept: */*|Accept-Encoding: br|Connection: keep-alive";
+    for (before, after, is_expected) in [
+        ("Range: bytes=1-", "A: b", true),
+        // `wget --header`
+        ("Range: bytes=1-", "If-Range: d", true),
+        // apt-cacher-ng
+        ("If-Range: d|Range: bytes=1-", "A: b", false),
+        // httpx
+        ("A: b", "Range: bytes=1-", false),
+    ] {
+        let fields = format!("Host: h|{before}|{defaults}|{after}");
+        let loses_offset = recognize_fields(&fields, false).contains(C::LOSES_OFFSET_AT_REDIRECT);
+        assert_eq!(loses_offset, is_expected, "{fields}");
+    }
+}
+
+#[test]
 fn fields_beyond_the_limit_are_ignored() {
     let fields = "A: b|".repeat(300) + "Via: 1.1 cache";
     assert!(!recognize_fields(&fields, false).contains(C::IS_SHARED_CACHE));

@@ -68,14 +68,23 @@ impl Validators<'_> {
         })
     }
 
-    pub fn is_not_modified(&self, request: &Request) -> bool {
+    pub fn is_not_modified(&self, request: &Request, client: Capabilities) -> bool {
         if request.if_none_match.is_empty() {
-            self.matches_copy_date(request) && !self.ignores_copy_date
-        } else {
-            iterate_etags(&request.if_none_match).any(|etag| {
-                etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag))
-            }) || (self.is_resumed_at_end && self.has_current_provisional_tag(request))
+            return self.matches_copy_date(request) && !self.ignores_copy_date;
         }
+        // squid sends its client's tag with the date of its own entry, and applies a 304 to that entry.
+        self.matches_copy_tag(request)
+            && (client.contains(Capabilities::SENDS_OWN_CONDITIONS)
+                // The variants of an index share their date, but a cache has an entry for each.
+                || (request.if_modified_since.and_then(parse_date))
+                    .is_none_or(|date| date == self.last_modified && !self.omits_date))
+    }
+
+    /// Whether `If-None-Match` has the current version's tag.
+    fn matches_copy_tag(&self, request: &Request) -> bool {
+        iterate_etags(&request.if_none_match)
+            .any(|etag| etag == b"*" || self.is_same_etag(etag.strip_prefix(b"W/").unwrap_or(etag)))
+            || (self.is_resumed_at_end && self.has_current_provisional_tag(request))
     }
 
     /// Whether the client would discard a response with `last_modified`, although its copy may be
@@ -96,7 +105,7 @@ impl Validators<'_> {
     fn has_outdated_tag(&self, request: &Request, client: Capabilities) -> bool {
         let has_own_conditions = client.contains(Capabilities::SENDS_OWN_CONDITIONS);
         (has_own_conditions || !request.has_empty_tag())
-            && !self.is_not_modified(request)
+            && !self.matches_copy_tag(request)
             && (request.if_modified_since.and_then(parse_date)).is_some_and(|date| {
                 date > self.last_modified
                     || (date == self.last_modified

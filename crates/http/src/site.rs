@@ -81,8 +81,8 @@ impl Site {
             .filter(|settings| settings.has_locations())
         {
             let path = Target::parse(request.target).map_or(Vec::new(), |target| target.path);
-            // A cache must not keep an error that depends on the request or on the load.
-            let is_cacheable = matches!(response.status.as_u16(), 200..400 | 404);
+            // A cache must not keep a redirect, or an error that depends on the request or on the load.
+            let is_cacheable = matches!(response.status.as_u16(), 200..300 | 304 | 404);
             for (name, value) in settings.find_rules(&request.host, &path).fields {
                 if !name.eq_ignore_ascii_case("cache-control") {
                     response.add_field(name, &[value.as_bytes()]);

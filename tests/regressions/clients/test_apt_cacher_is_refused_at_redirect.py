@@ -16,7 +16,7 @@ from regressions.support.http_client import fetch_path
 CONTENT = b"index" * 1000
 
 
-@pytest.mark.bug("H1324", xfail=True)
+@pytest.mark.bug("H1324")
 def test_apt_cacher_is_refused_at_redirect(deployed_cluster):
     cluster = deployed_cluster
     cluster.publish_files({"debian/InRelease": CONTENT, "archive/InRelease": CONTENT})

@@ -45,8 +45,8 @@ def remove_redirect(cluster, path):
         apply_settings(cluster, "# No redirect\n")
 
 
-@pytest.mark.bug("W1322", xfail=True)
-@pytest.mark.bug("W1322", "--directory", xfail=True)
+@pytest.mark.bug("W1322")
+@pytest.mark.bug("W1322", "--directory")
 def test_squid_keeps_removed_redirect(deployed_cluster):
     cluster = deployed_cluster
     with run_squid(cluster) as port:

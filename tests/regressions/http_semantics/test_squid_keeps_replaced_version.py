@@ -25,8 +25,8 @@ def run_curl(cluster, squid_port, *options):
     return result.stdout
 
 
-@pytest.mark.bug("W1320", xfail=True)
-@pytest.mark.bug("W1320", "--direct-download", xfail=True)
+@pytest.mark.bug("W1320")
+@pytest.mark.bug("W1320", "--direct-download")
 def test_squid_keeps_replaced_version(deployed_cluster):
     cluster = deployed_cluster
     with run_squid(cluster) as port:

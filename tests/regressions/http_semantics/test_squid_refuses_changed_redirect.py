@@ -29,7 +29,7 @@ def redirect_releases(cluster, url):
     time.sleep(2)
 
 
-@pytest.mark.bug("H1323", xfail=True)
+@pytest.mark.bug("H1323")
 def test_squid_refuses_changed_redirect(deployed_cluster):
     with run_squid(deployed_cluster) as port:
         redirect_releases(deployed_cluster, "https://old.example")

@@ -144,7 +144,7 @@ impl Selection<'_> {
             let is_guarded = range_version == RangeVersion::Unknown
                 && ranges.iter().any(|range| range.start > 0)
                 && !is_end_read(self.request, self.client, &ranges);
-            let is_not_modified = validators.is_not_modified(self.request);
+            let is_not_modified = validators.is_not_modified(self.request, self.client);
             let copy_length = match is_not_modified {
                 _ if !is_guarded => None,
                 true => self.get_own_copy_size(),

@@ -235,7 +235,7 @@ impl Selection<'_> {
         let is_current_page = self.client.contains(Capabilities::FOLLOWS_LINKS)
             && may_have_links(&representation.content_type)
             && (self.get_resume_offset()).is_none_or(|offset| offset >= file.blob.size)
-            && validators.is_not_modified(request);
+            && validators.is_not_modified(request, self.client);
         validators.ignores_copy_date |= is_current_page;
         let wants_digest =
             request.want_digest.is_some() || self.client.contains(Capabilities::VERIFIES_DIGEST);

@@ -129,7 +129,7 @@ impl Selection<'_> {
         let Some(range_version) = validators.evaluate(self.request, version.as_deref()) else {
             return create_version_mismatch();
         };
-        let mut response = if validators.is_not_modified(self.request) {
+        let mut response = if validators.is_not_modified(self.request, self.client) {
             // After a 304, a cache serves the range from its own copy, so the resume guard comes
             // first. Only a response with a blob can wait for its `Digest`.
             (is_shared_cache_revalidation(self.request, self.client)

@@ -126,6 +126,8 @@ fn add_parameter(url: &mut String, name: &str, value: &str) {
 /// `url` never has the request's query, because an edge can read responses.
 fn create_redirect(status: StatusCode, url: &str) -> Response {
     let mut response = Response::with_message(status, "See the Location field.");
+    // squid would revalidate a stored redirect with its `Date`, which looks like the date of a file.
+    response.cache_control = "no-store".into();
     response.add_field("Location", &[url.as_bytes()]);
     response
 }

@@ -13,6 +13,30 @@ fn format_date_condition(reply: &Reply) -> String {
 }
 
 #[test]
+fn cache_gets_304_only_if_both_the_tag_and_the_date_match() {
+    let current = get("/replaced", &[]);
+    let tag = format!("If-None-Match: {}", current.get_field("ETag").unwrap());
+    let earlier_date = "If-Modified-Since: Sat, 01 Jan 2000 00:00:00 GMT";
+    for (date, route, expected_status) in [
+        (&*format_date_condition(&current), "Via: 1.1 squid", 304),
+        ("A: b", "Via: 1.1 squid", 304),
+        (earlier_date, "Via: 1.1 squid", 200),
+        (LATER_DATE, "Via: 1.1 squid", 200),
+        (earlier_date, "A: b", 304),
+        (LATER_DATE, "A: b", 304),
+    ] {
+        let status = get("/replaced", &[&tag, date, route]).status;
+        assert_eq!(status, expected_status, "{date}, {route}");
+    }
+
+    let mut state = create_state();
+    publish(&mut state, &["simple/index.html"], CONTENT);
+    let index = send(&state, "GET", "/simple/", &[]);
+    let fields = [&*tag, &format_date_condition(&index), "Via: 1.1 squid"];
+    assert_eq!(send(&state, "GET", "/simple/", &fields).status, 304);
+}
+
+#[test]
 fn ranges_at_the_ends_of_a_replaced_file_are_served_to_known_readers() {
     let mut state = create_state();
     publish(&mut state, &["replaced"], &vec![0; 3 << 20]);

@@ -261,6 +261,7 @@ fn headers_are_inherited_replaced_and_removed_on_every_status() {
             "max-age=60",
         ),
         ("GET", "/pool/absent", "A: b", 404, "max-age=60"),
+        ("GET", "/pool", "A: b", 301, "no-store"),
         (
             "GET",
             "/pool/primary.xml.gz",
