@@ -1,9 +1,14 @@
 //! The one reader of text files with a network on each line, as editors, spreadsheets and public
 //! block lists write them.
 
-use std::{fs::File, io::Read, net::IpAddr, path::Path};
+use std::{
+    fs::File,
+    io::Read,
+    net::{IpAddr, Ipv4Addr},
+    path::Path,
+};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::{IpNet, Ipv4Net};
 
 const MAX_FILE_LENGTH: u64 = 256 << 20;
@@ -28,6 +33,47 @@ impl Row<'_> {
             None => (self.cells[self.network_index + 1..].iter()).find(|cell| !cell.is_empty()),
         };
         value.copied().filter(|value| !value.is_empty())
+    }
+
+    /// Returns the number in the cell after an address that has no prefix length.
+    fn get_number_after_address(&self) -> Option<u64> {
+        let [address, number, ..] = self.cells[self.network_index..] else {
+            return None;
+        };
+        number.parse().ok().filter(|_| !address.contains('/'))
+    }
+}
+
+/// Tells a column of prefix lengths from one of counts, which soon has a number that is no valid length.
+#[derive(Default)]
+struct LengthColumnDetector {
+    /// For the first row that would have more than one address.
+    error: Option<anyhow::Error>,
+    has_other_number: bool,
+}
+
+impl LengthColumnDetector {
+    fn add_row(&mut self, row: &Row, line_number: usize) {
+        let Some(number) = row.get_number_after_address() else {
+            return;
+        };
+        let address = row.network.addr();
+        let network = (number.try_into().ok()).and_then(|length| IpNet::new(address, length).ok());
+        match network.filter(|network| *network == network.trunc()) {
+            None => self.has_other_number = true,
+            Some(network) if network != row.network && self.error.is_none() => {
+                let error = anyhow!(
+                    "{number} may be a prefix length: write {network} or {}",
+                    row.network
+                );
+                self.error = Some(error.context(format!("line {line_number}")));
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn check_rows(self) -> anyhow::Result<()> {
+        (self.error.filter(|_| !self.has_other_number)).map_or(Ok(()), Err)
     }
 }
 
@@ -61,7 +107,7 @@ pub fn parse_network(text: &str) -> anyhow::Result<IpNet> {
     })
 }
 
-/// Passes each line that has a network to `visit_row`. Titles and a heading may precede the first.
+/// Passes each line that has a network to `visit_row`. Titles and a heading without an address may precede the first.
 /// Any other line is an error, so that no mistyped network is skipped. Every error names its line.
 pub fn visit_rows(
     text: &str,
@@ -70,6 +116,7 @@ pub fn visit_rows(
     let (mut cells, mut heading) = (Vec::new(), Vec::new());
     // Until a network follows, the first line without one is an error.
     let (mut has_row, mut title_error) = (false, None);
+    let (mut length_detector, mut has_semicolon_heading) = (LengthColumnDetector::default(), false);
     for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
         let format_location = || format!("line {}", index + 1);
         split_cells(line, &mut cells);
@@ -79,9 +126,22 @@ pub fn visit_rows(
         if let Some(network_index) = cells.iter().position(|cell| resembles_network(cell)) {
             has_row = true;
             parse_row(&cells, network_index, &heading)
-                .and_then(|row| visit_row(&row))
+                .and_then(|row| {
+                    ensure!(
+                        has_semicolon_heading || !(network_index == 1 && line.trim_start_matches(is_padding).starts_with(';')),
+                        "the line may be a comment or have an empty first column; start a comment with #, or add a heading"
+                    );
+                    length_detector.add_row(&row, index + 1);
+                    visit_row(&row)
+                })
                 .with_context(format_location)?;
+        } else if let Some(address) = cells.iter().find_map(|cell| find_address(cell)) {
+            bail!(
+                "{}: {address} must start the line or a column; start a comment with #",
+                format_location()
+            );
         } else if !has_row {
+            has_semicolon_heading = line.contains(';');
             title_error = title_error.or_else(|| {
                 parse_network(first_cell)
                     .with_context(format_location)
@@ -99,7 +159,26 @@ pub fn visit_rows(
             );
         }
     }
+    length_detector.check_rows()?;
     title_error.filter(|_| !has_row).map_or(Ok(()), Err)
+}
+
+/// Returns the first address among other text.
+fn find_address(text: &str) -> Option<IpAddr> {
+    let words =
+        text.split(|character: char| !(character.is_alphanumeric() || ".:".contains(character)));
+    words.map(|word| word.trim_matches('.')).find_map(|word| {
+        // An IPv4 address can have a label before it or a port after it.
+        let find_ipv4 = || {
+            word.split(':')
+                .find_map(|part| part.parse::<Ipv4Addr>().ok())
+        };
+        let address = word
+            .parse::<IpAddr>()
+            .ok()
+            .or_else(|| find_ipv4().map(IpAddr::V4));
+        address.filter(|address| !address.is_unspecified())
+    })
 }
 
 fn parse_row<'a>(
@@ -121,6 +200,18 @@ fn parse_row<'a>(
             "{other} follows {network}; write one network per line, and a range or a netmask as a prefix length"
         );
     }
+    // `192.0.2.10 - 20`
+    let range_end = match cells[network_index + 1..] {
+        ["-" | "\u{2013}" | "to", cell, ..] => Some(cell),
+        [cell, ..] => cell.strip_prefix(['-', '\u{2013}']),
+        [] => None,
+    };
+    let is_address_end = |text: &str| text.split('.').all(|part| part.parse::<u8>().is_ok());
+    ensure!(
+        cells[network_index].contains('/') || !range_end.is_some_and(is_address_end),
+        "{} starts a range; write it as a prefix length, or one address per line",
+        network.addr()
+    );
     Ok(Row {
         network,
         network_index,
@@ -129,10 +220,12 @@ fn parse_row<'a>(
     })
 }
 
+fn is_padding(character: char) -> bool {
+    character.is_whitespace() || "\"'\u{feff}".contains(character)
+}
+
 /// Commas, semicolons and tabs separate cells, and so do spaces from a network on.
 fn split_cells<'a>(line: &'a str, cells: &mut Vec<&'a str>) {
-    let is_padding =
-        |character: char| character.is_whitespace() || "\"'\u{feff}".contains(character);
     cells.clear();
     // Spamhaus's lists start a comment with a semicolon.
     let start = line.trim_start_matches(is_padding);
@@ -208,6 +301,17 @@ mod tests {
     }
 
     #[test]
+    fn counts_remarks_and_empty_columns_are_accepted() {
+        for text in [
+            "192.0.2.8,30\n192.0.2.9,12",
+            "Clients :: v1.2/3\n192.0.2.8 - crawler\n192.0.2.9 - - [10/Jan/2027]",
+            "id;address\n;192.0.2.8\n2;192.0.2.9",
+        ] {
+            assert_eq!(parse_rows(text).unwrap().len(), 2, "{text:?}");
+        }
+    }
+
+    #[test]
     fn no_mistyped_network_is_skipped_or_guessed() {
         for (text, expected) in [
             (
@@ -228,6 +332,13 @@ mod tests {
             ),
             ("192.0.2.0,255.255.255.0", "line 1: 255.255.255.0 follows"),
             ("192.0.2.0 /24", "line 1: the prefix length"),
+            ("  9120 192.0.2.7\n::1", "line 1: 192.0.2.7 must start"),
+            ("- 2001:db8::/32\n::1", "line 1: 2001:db8:: must start"),
+            ("from ip:192.0.2.7.\n::1", "line 1: 192.0.2.7 must start"),
+            ("::1,128\n192.0.2.0,24", "line 2: 24 may be a prefix length"),
+            ("192.0.2.10 - 20", "line 1: 192.0.2.10 starts a range"),
+            ("192.0.2.10 -3.20", "line 1: 192.0.2.10 starts a range"),
+            ("::1\n;192.0.2.0/24", "line 2: the line may be a comment"),
         ] {
             let message = parse_rows(text).unwrap_err();
             assert!(message.starts_with(expected), "{message}");

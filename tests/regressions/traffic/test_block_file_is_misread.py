@@ -15,8 +15,8 @@ from regressions.support.commands import run_checked, run_logged
 CLIENT_ADDRESS = "192.0.2.7"
 
 
-@pytest.mark.bug("B722", xfail=True)
-@pytest.mark.bug("B722", "--length-column", xfail=True)
+@pytest.mark.bug("B722")
+@pytest.mark.bug("B722", "--length-column")
 def test_block_file_is_misread(cluster):
     if IS_CONTROL:
         text = "192.0.2.0/24\n198.51.100.0/24\n"
