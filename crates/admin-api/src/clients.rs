@@ -63,6 +63,18 @@ pub struct Block {
     pub remaining_seconds: Option<u64>,
 }
 
+/// Waits until every read group has the confirmed changes. Returns the cause if one may lack them.
+pub struct ConfirmBlocks;
+
+impl Rpc for ConfirmBlocks {
+    const ROUTE: Route = Route {
+        path: "/admin/blocks/confirm",
+        ..GetRules::ROUTE
+    };
+    type Request = ();
+    type Reply = Option<String>;
+}
+
 pub struct ChangeBlocks;
 
 impl Rpc for ChangeBlocks {

@@ -2,8 +2,8 @@
 
 use splitkey_admin_api::{
     clients::{
-        BLOCKS_SUBJECT, Block, BlockFilter, ChangeBlocks, GetRules, ListBlocks, RULES_SUBJECT,
-        SetRules,
+        BLOCKS_SUBJECT, Block, BlockFilter, ChangeBlocks, ConfirmBlocks, GetRules, ListBlocks,
+        RULES_SUBJECT, SetRules,
     },
     rules::Rules,
 };
@@ -24,8 +24,13 @@ use crate::operations::{propose_in_order, reject_as_invalid, reject_as_unavailab
 
 pub(crate) fn create_admin_routes(catalog: &Catalog, replicator: &Replicator) -> Routes {
     let [reader_clock, writer_clock] = [(); 2].map(|()| replicator.clone());
-    let [rules_reader, rules_writer, blocks_reader, blocks_writer] =
-        [(); 4].map(|()| catalog.clone());
+    let [
+        rules_reader,
+        rules_writer,
+        blocks_reader,
+        blocks_writer,
+        group_reader,
+    ] = [(); 5].map(|()| catalog.clone());
     Routes::default()
         .add_rpc(GetRules, async move |_, ()| {
             let state = (rules_reader.read_barrier().await).map_err(reject_as_unavailable)?;
@@ -48,6 +53,15 @@ pub(crate) fn create_admin_routes(catalog: &Catalog, replicator: &Replicator) ->
             let command = writer_clock
                 .attach_time(Command::Extension(ExtensionCommand::ChangeBlocks(change)));
             propose_change(&blocks_writer, &author, id, BLOCKS_SUBJECT, command).await
+        })
+        .add_rpc(ConfirmBlocks, async move |_, ()| {
+            // Another origin may have the quorum that this one lacks.
+            let state = (group_reader.read_barrier().await).map_err(reject_as_unavailable)?;
+            if state.get_read_groups().get_layout().groups.is_empty() {
+                return Ok(None);
+            }
+            let error = group_reader.wait_for_read_groups().await.err();
+            Ok(error.map(|error| error.to_string()))
         })
 }
 

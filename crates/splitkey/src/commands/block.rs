@@ -8,12 +8,13 @@ use std::{
 
 use anyhow::{Context, ensure};
 use splitkey_admin_api::{
-    clients::{BLOCKS_SUBJECT, Block, BlockFilter, ChangeBlocks, ListBlocks},
+    clients::{BLOCKS_SUBJECT, Block, BlockFilter, ChangeBlocks, ConfirmBlocks, ListBlocks},
     format::{format_count, format_names},
 };
 use splitkey_network::{
     BlockChange, IpNet, MAX_BLOCK_COUNT, parse_network, read_list_file, visit_rows,
 };
+use splitkey_publisher::PublishError;
 
 use crate::{
     admin::{Admin, AdminArguments, is_superseded},
@@ -138,8 +139,21 @@ async fn submit_block_change(admin: &Admin, change: &BlockChange) -> anyhow::Res
             .await
         {
             Err(error) if is_superseded(&error) && Instant::now() < deadline => {}
-            result => return result,
+            Err(error) => return Err(error),
+            Ok(()) => break,
         }
+    }
+    (confirm_blocks(admin).await).context("the change is stored, but not yet in force everywhere")
+}
+
+/// A read group that is cut off keeps serving by its former list.
+async fn confirm_blocks(admin: &Admin) -> anyhow::Result<()> {
+    match admin.query(|| ConfirmBlocks, &()).await {
+        Ok(None) => Ok(()),
+        Ok(Some(cause)) => Err(anyhow::Error::msg(cause)),
+        // An origin of release 0.5.0.
+        Err(error) if (error.downcast_ref()).is_some_and(PublishError::is_unknown_route) => Ok(()),
+        Err(error) => Err(error),
     }
 }
 
