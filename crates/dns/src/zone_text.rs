@@ -3,7 +3,11 @@
 
 use anyhow::{Context, bail, ensure};
 use hickory_server::proto::{
-    rr::{Name, RData, Record, RecordType, rdata::HTTPS},
+    rr::{
+        Name, RData, Record, RecordType,
+        domain::Label,
+        rdata::{CNAME, HTTPS},
+    },
     serialize::{binary::BinEncodable, txt::Parser},
 };
 
@@ -83,13 +87,73 @@ fn escape_record_fields(fields: &mut [String]) {
     }
 }
 
+/// Stands in for the labels with an inner underscore, such as DKIM selectors, which the library refuses.
+struct LabelPlaceholders {
+    /// Occurs neither in the zone's text nor in its apex. A placeholder is this and an index of `labels`.
+    prefix: String,
+    labels: Vec<String>,
+}
+
+impl LabelPlaceholders {
+    fn new(entries: &[Vec<String>], apex: &Name) -> Self {
+        let text = (entries.concat().join(" ") + &apex.to_ascii()).to_lowercase();
+        let mut prefix = String::from("label");
+        while text.contains(&prefix) {
+            prefix.push('x');
+        }
+        let labels = Vec::new();
+        Self { prefix, labels }
+    }
+
+    /// Changes only a record's owner and the target of a CNAME.
+    fn replace_labels(&mut self, fields: &mut [String]) {
+        let find_type = |field: &String| field.to_ascii_uppercase().parse::<RecordType>().ok();
+        let is_cname = fields.iter().skip(1).find_map(find_type) == Some(RecordType::CNAME);
+        let last_index = fields.len() - 1;
+        for (index, field) in fields.iter_mut().enumerate() {
+            if (index == 0 || (is_cname && index == last_index)) && !field.contains('"') {
+                let labels = field.split('.').map(|label| self.replace_label(label));
+                *field = Vec::from_iter(labels).join(".");
+            }
+        }
+    }
+
+    fn replace_label(&mut self, label: &str) -> String {
+        if label.starts_with('_') || !label.contains('_') {
+            return label.into();
+        }
+        let index = (self.labels.iter()).position(|other| other.eq_ignore_ascii_case(label));
+        let index = index.unwrap_or_else(|| {
+            self.labels.push(label.to_ascii_lowercase());
+            self.labels.len() - 1
+        });
+        format!("{}{index}", self.prefix)
+    }
+
+    fn restore_labels(&self, name: &Name) -> anyhow::Result<Name> {
+        let find_original = |label: &[u8]| {
+            let index = str::from_utf8(label).ok()?.strip_prefix(&self.prefix)?;
+            self.labels.get(index.parse::<usize>().ok()?)
+        };
+        let labels = name.iter().map(|label| match find_original(label) {
+            Some(original) => Label::from_ascii(original),
+            None => Label::from_raw_bytes(label),
+        });
+        Ok(Name::from_labels(labels.collect::<Result<Vec<_>, _>>()?)?)
+    }
+}
+
 pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Result<Vec<Record>> {
     let mut plain_text = format!("$TTL {ttl}\n");
-    let mut records = Vec::new();
-    for mut fields in split_entries(text)? {
+    let (mut records, entries) = (Vec::new(), split_entries(text)?);
+    let mut placeholders = LabelPlaceholders::new(&entries, apex);
+    for mut fields in entries {
         match fields.first_mut() {
             Some(directive) if directive.starts_with('$') => directive.make_ascii_uppercase(),
-            _ => escape_record_fields(&mut fields),
+            _ => {
+                escape_record_fields(&mut fields);
+                placeholders.replace_labels(&mut fields);
+            }
         }
         let parse_with_entry = |fields: &[String]| {
             let text = format!("{plain_text}{}\n", fields.join(" "));
@@ -103,7 +167,8 @@ pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Resu
             .iter()
             .find(|record| !records.contains(record))
         {
-            bail!("{} has two {} records", lost.name, lost.record_type());
+            let name = placeholders.restore_labels(&lost.name)?;
+            bail!("{name} has two {} records", lost.record_type());
         }
         if let Some((last_field, other_fields)) = fields.split_last() {
             ensure!(
@@ -114,6 +179,10 @@ pub(crate) fn parse_zone_text(text: &str, apex: &Name, ttl: u32) -> anyhow::Resu
         plain_text += &(fields.join(" ") + "\n");
     }
     for record in &mut records {
+        record.name = placeholders.restore_labels(&record.name)?;
+        if let RData::CNAME(CNAME(target)) = &mut record.data {
+            *target = placeholders.restore_labels(target)?;
+        }
         // The library applies the origin to the names in other types of records.
         if let RData::SVCB(binding) | RData::HTTPS(HTTPS(binding)) = &mut record.data
             && !binding.target_name.is_fqdn()
@@ -185,7 +254,13 @@ mod tests {
 
     #[test]
     fn owner_and_cname_target_keep_their_underscores() {
-        for name in ["__a.b", "_a_b", "*.a"] {
+        for name in [
+            "__a.b",
+            "_a_b",
+            "*.a",
+            "key_1._domainkey",
+            "a_b.label0.c_.a_b",
+        ] {
             let record = &parse_text(&format!("{name} CNAME {name}.other.")).expect(name)[0];
             assert_eq!(record.name.to_ascii(), format!("{name}.mirror.example."));
             assert_eq!(record.data.to_string(), format!("{name}.other."));
@@ -198,6 +273,7 @@ mod tests {
             ("a A 192.0.2.1 192.0.2.2", "surplus"),
             ("a NS b.example. c.example.", "surplus"),
             ("a CNAME @ @", "surplus"),
+            ("a_b CNAME c\nA_B CNAME d", "a_b.mirror.example. has two"),
             ("a CH TXT \"x\"", "class IN"),
             (r#"a TXT "\200""#, "printable ASCII"),
             ("a TXT ( \"x\"", "not closed"),

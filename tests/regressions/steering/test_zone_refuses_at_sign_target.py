@@ -20,7 +20,7 @@ LEADING_FIELDS = {"CNAME": "", "MX": "10 ", "SRV": "0 0 443 ", "HTTPS": "1 "}
 
 
 @pytest.mark.bug("B68")
-@pytest.mark.bug("B68", "--underscore", xfail=True, strict=False)
+@pytest.mark.bug("B68", "--underscore")
 def test_zone_refuses_at_sign_target():
     with Cluster() as cluster:
         lines = [f"{name} {name} {fields}{TARGET}" for name, fields in LEADING_FIELDS.items()]
