@@ -12,8 +12,14 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use percent_encoding::{CONTROLS, utf8_percent_encode};
-use splitkey_link::{Listener, plain_http::PlainHttpServers};
-use tokio::sync::{Semaphore, watch};
+use splitkey_link::{
+    Listener,
+    plain_http::{PlainHttpServers, escape_request_line},
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    sync::{Semaphore, watch},
+};
 
 use crate::client_counts::ClientCounts;
 
@@ -36,7 +42,7 @@ pub(crate) async fn serve_redirects(
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let client_counts = Arc::new(Mutex::new(ClientCounts::default()));
     while let Ok(permit) = permits.clone().acquire_owned().await {
-        let (socket, address) = tokio::select! {
+        let (mut socket, address) = tokio::select! {
             connection = listener.accept() => connection,
             () = listener.wait_for_release() => return,
         };
@@ -51,16 +57,38 @@ pub(crate) async fn serve_redirects(
             let response = create_redirect(&request, https_port, servers.borrow().as_ref());
             std::future::ready(Ok::<_, Infallible>(response))
         });
-        let connection = http1::Builder::new()
-            .max_buf_size(MAX_HEAD_LENGTH)
-            .half_close(true)
-            .keep_alive(false)
-            .serve_connection(TokioIo::new(socket), service);
+        let connection = async move {
+            let (mut input, output) = socket.split();
+            let start = read_request_line(&mut input).await?;
+            let start = escape_request_line(&start).unwrap_or(start);
+            let stream = tokio::io::join(start.as_slice().chain(input), output);
+            http1::Builder::new()
+                .max_buf_size(MAX_HEAD_LENGTH)
+                .half_close(true)
+                .keep_alive(false)
+                .serve_connection(TokioIo::new(stream), service)
+                .await?;
+            anyhow::Ok(())
+        };
         tokio::spawn(async move {
             let _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
             client_counts.lock().remove_connection(address.ip());
             drop(permit);
         });
+    }
+}
+
+/// Reads at least up to the first control character, which ends the line or makes it invalid.
+async fn read_request_line(input: &mut (impl AsyncRead + Unpin)) -> std::io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(1024);
+    loop {
+        let offset = bytes.len();
+        if offset >= MAX_HEAD_LENGTH
+            || input.read_buf(&mut bytes).await? == 0
+            || bytes[offset..].iter().any(u8::is_ascii_control)
+        {
+            return Ok(bytes);
+        }
     }
 }
 

@@ -19,8 +19,8 @@ NAMES = ["List`1.html", "Vec<T>.html"]
 TARGETS = [*NAMES, 'hello.txt?version="{etag}"']
 
 
-@pytest.mark.bug("B715", "proxy", xfail=True)
-@pytest.mark.bug("B715", "redirect", xfail=True)
+@pytest.mark.bug("B715", "proxy")
+@pytest.mark.bug("B715", "redirect")
 def test_proxy_refuses_target_characters(cluster):
     def run_curl(url, output_format="%{http_code}"):
         options = ["-sgL", "--noproxy", "*", "--cacert", cluster.ca_certificate, "-o", "/dev/null"]

@@ -15,7 +15,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, StreamExt, stream};
 use http::{Method, Request, Response, header, request::Parts};
 use parking_lot::Mutex;
-use splitkey_link::digest::TOKEN_LIFETIME;
+use splitkey_link::{digest::TOKEN_LIFETIME, plain_http::escape_request_line};
 use splitkey_store::GROUP_SIZE;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -329,6 +329,9 @@ pub(super) async fn read_requests<T>(
 
 /// Removes a complete head from `buffer`, and returns it with the bytes to pass to hyper.
 fn parse_head(buffer: &mut BytesMut) -> anyhow::Result<Option<(Parts, Bytes)>> {
+    if let Some(escaped) = escape_request_line(buffer) {
+        *buffer = escaped.as_slice().into();
+    }
     let mut fields = [httparse::EMPTY_HEADER; MAX_FIELD_COUNT];
     let mut parsed = httparse::Request::new(&mut fields);
     let httparse::Status::Complete(length) = parsed.parse(buffer)? else {
