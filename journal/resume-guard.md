@@ -73,6 +73,7 @@ Bundler exited 17 and a libtorrent web seed stayed at 0% once a file had changed
 | Transmission 3.00 | Web seeds publish blocks like peers; `tr_torrentCheckPiece` | Yes |
 | KTorrent (libktorrent 22.12) | `Downloader::onChunkReady` checks the hash | Yes |
 | conda | Resumes only with a known size and checksum, which it then checks | Yes |
+| cabal | Its index update checks the result against the signed snapshot (run, not read) | Yes |
 | zchunk's `zckdl` 1.2 | Verifies, but sets no `User-Agent` | Cannot be recognized |
 | WebTorrent | Its `User-Agent` also appears in a plain range reader that verifies nothing | No |
 | pip's lazy wheels | Reads metadata from ranges without a hash | No |

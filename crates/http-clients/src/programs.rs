@@ -4,7 +4,7 @@ use super::Capabilities as C;
 
 /// `User-Agent` prefixes of programs that verify their ranges. They are the default of a configuration
 /// key, which gives [`C::VERIFIES_RANGES`]. journal/resume-guard.md has the evidence for each.
-pub const RANGE_VERIFYING_AGENTS: [&str; 17] = [
+pub const RANGE_VERIFYING_AGENTS: [&str; 18] = [
     "zsync",
     "dnf",
     "libdnf",
@@ -17,6 +17,7 @@ pub const RANGE_VERIFYING_AGENTS: [&str; 17] = [
     "libostree",
     "bundler/",
     "conda/",
+    "cabal-install/",
     "libtorrent/",
     "qBittorrent/",
     "Deluge/",

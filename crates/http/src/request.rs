@@ -54,6 +54,8 @@ pub struct Request<'a> {
     pub target: &'a str,
     pub is_http_1_0: bool,
     pub keep_alive: bool,
+    /// The response has `Connection: close`, but the close is left to the client.
+    pub awaits_client_close: bool,
     pub user_agent: Option<&'a [u8]>,
     pub referer: Option<&'a [u8]>,
     /// The `splitkey-probe` field, with which a DNS server identifies itself.
@@ -127,6 +129,7 @@ impl<'a> Request<'a> {
             target: head.path.unwrap_or_default(),
             is_http_1_0,
             keep_alive: !is_http_1_0,
+            awaits_client_close: false,
             length,
             field_count: head.headers.len(),
             capabilities: recognize_client(head.headers, is_http_1_0),

@@ -239,7 +239,7 @@ impl Response {
                 &[itoa::Buffer::new().format(length).as_bytes()],
             );
         }
-        if !request.keep_alive {
+        if !request.keep_alive || request.awaits_client_close {
             self.add_field("Connection", &[b"close"]);
         } else if request.is_http_1_0 {
             self.add_field("Connection", &[b"keep-alive"]);

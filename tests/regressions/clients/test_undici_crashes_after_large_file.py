@@ -20,7 +20,7 @@ fetch(process.argv[1]).then((response) => pipeline(response.body, require("node:
 """
 
 
-@pytest.mark.bug("H649", xfail=True, strict=False)
+@pytest.mark.bug("H649")
 def test_undici_crashes_after_large_file(deployed_cluster):
     cluster, content = deployed_cluster, create_content(1, (127 if IS_CONTROL else 128) * MIB)
     cluster.publish_files({"image": content})

@@ -92,7 +92,7 @@ def create_hackage_repository(private_key, version):
     return files
 
 
-@pytest.mark.bug("B643", xfail=True)
+@pytest.mark.bug("B643")
 def test_cabal_updates_replaced_index(deployed_cluster):
     cluster, home, private_key = deployed_cluster, deployed_cluster.directory, ed25519.Ed25519PrivateKey.generate()
     if IS_CONTROL:

@@ -31,13 +31,17 @@ impl Established {
             && !request.is_traced
             && self.supports_descriptors()
         {
-            request.keep_alive = false;
+            // undici 7.28.0 fails an assertion if it reads even an announced end while its reader has paused it.
+            request.awaits_client_close = context.peer.accepts_open_descriptors
+                && (request.capabilities).contains(Capabilities::NEEDS_ANNOUNCED_CLOSE);
+            request.keep_alive &= request.awaits_client_close;
         }
     }
 
     /// Tells the edge once if the client must not read an EOF along with the end of a response.
     pub(super) fn announce_delayed_shutdown(&mut self, request: &Request, context: &mut Context) {
-        if (request.capabilities).contains(Capabilities::FAILS_AT_EARLY_EOF)
+        if ((request.capabilities).contains(Capabilities::FAILS_AT_EARLY_EOF)
+            || request.awaits_client_close)
             && context.peer.accepts_open_descriptors
             && self.supports_descriptors()
             && !std::mem::replace(&mut self.has_delayed_shutdown, true)
