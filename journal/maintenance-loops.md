@@ -51,7 +51,7 @@ The loss of the quorum stops every loop that proposes or deletes.
 | Promotion, format upgrade, read groups, leader placement, recovery, checks of quorum and delays | One decision | The next tick decides again |
 | Exchange of history, descriptors and sent blobs; forwarding of heartbeats | A peer | Each has a task or a timeout of its own |
 | Saving of leases, status, evidence and sent blobs | One file | Each file has a task of its own, which repeats the write |
-| Notices of a replacement; copies of clients' balances and charges | A peer | The requests run together, each with a timeout. A notice is repeated; a lost charge is not |
+| Notices of a replacement; copies of clients' balances and charges | A peer | The requests run together, each with a timeout. A notice is repeated, and a peer that has missed a charge gets the whole table once it answers |
 | Hashing for `Digest` | A blob | Each has a thread of its own, and the next request repeats it |
 | Expiry of saved pins; the roster of edges; the report to a successor | The whole step | The next tick repeats it |
 | Descriptor table, versions of tables, index of blocks, log of takedowns, traffic statistics, draining of slow edges, gauges | None | They use only memory |

@@ -51,6 +51,7 @@ pub struct OriginNode {
     saved_pins: Arc<SavedPins>,
     replicator: Replicator,
     sent_blobs: fill::SentBlobs,
+    usage_exchange: Arc<traffic::UsageExchange>,
     /// A successor that could not be given the pins must delete no blob while this process runs.
     has_transferred_pins: AtomicBool,
     drain_signal: CancellationToken,
@@ -234,17 +235,20 @@ impl OriginNode {
             sent_blobs.clone(),
             edge_distances,
         ));
+        let usage_exchange = traffic::UsageExchange::start(
+            &client_controls,
+            rpc::Client::new(credentials.clone()),
+            catalog.clone(),
+        );
         let drain_signal = CancellationToken::new();
         let has_caught_up = Arc::<AtomicBool>::default();
         let admin_routes = operations::create_routes(catalog.clone(), replicator.clone()).merge(
             splitkey_replication::create_routes(replicator.clone(), prefetch),
         );
         let routes = operations::require_revocation_list(
-            edge_routes.merge(client_controls.start(
-                &catalog,
-                admission.clone(),
-                rpc::Client::new(credentials.clone()),
-            )),
+            edge_routes
+                .merge(client_controls.start(&catalog, admission.clone()))
+                .merge(usage_exchange.create_routes()),
             &[Role::Edge, Role::Admin],
             catalog.clone(),
             has_caught_up.clone(),
@@ -328,6 +332,7 @@ impl OriginNode {
             saved_pins,
             replicator,
             sent_blobs,
+            usage_exchange,
             has_transferred_pins: AtomicBool::new(false),
             drain_signal,
         })
@@ -387,6 +392,7 @@ impl OriginNode {
             tracing::warn!("cannot let the successor delete blobs: {error}");
         }
         self.relay.drain().await;
+        self.usage_exchange.flush_reports().await;
     }
 
     /// Sends new connections to the other origins, and answers the requests that are on their way.
@@ -426,6 +432,7 @@ impl OriginNode {
         });
         splitkey_link::spawn_supervised(self.revocations.clone().follow_successors());
         self.descriptor_exchange.add_successor();
+        self.usage_exchange.add_successor();
         splitkey_link::spawn_supervised(self.admission.clone().report_to_successors(
             self.descriptor_exchange.credentials.clone(),
             self.descriptor_exchange.endpoint.clone(),

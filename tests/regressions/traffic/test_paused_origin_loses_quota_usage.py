@@ -41,8 +41,8 @@ def start_download(cluster, path):
     return stream
 
 
-@pytest.mark.bug("H643", xfail=True)
-@pytest.mark.bug("H643", "--refund", xfail=True)
+@pytest.mark.bug("H643")
+@pytest.mark.bug("H643", "--refund")
 def test_paused_origin_loses_quota_usage():
     tests_refund = "--refund" in ARGUMENTS
     with Cluster(origin_count=3) as cluster:

@@ -57,6 +57,8 @@ pub(super) struct Attached {
     /// The content that the edge claims to have sent since it attached, including what it held then.
     sent_bytes: u64,
     record: Option<ResponseRecord>,
+    /// What chunked framing adds to the whole body.
+    framing_length: u64,
     started_at: Instant,
     progressed_at: Instant,
 }
@@ -76,15 +78,16 @@ impl Attached {
             emitted: request.queued_length,
             drained: 0,
         };
+        let log_prefix = &descriptor.get_descriptor().get_summary().log_prefix;
+        let (record, framing_length) = ResponseRecord::from_descriptor_prefix(log_prefix).unzip();
         Self {
             output: RecordOutput {
                 id,
                 lengths,
                 range_ends: Default::default(),
             },
-            record: ResponseRecord::from_outcome_prefix(
-                &descriptor.get_descriptor().get_summary().log_prefix,
-            ),
+            record,
+            framing_length: framing_length.unwrap_or_default(),
             sent_bytes: 0,
             descriptor,
             request,
@@ -233,10 +236,12 @@ impl Attached {
             && !handle.has_undrained_content(stream)
     }
 
-    /// Returns the length of the output without close_notify.
+    /// Returns the length of the output without close_notify and the framing. The home counts the first
+    /// `body_length` bytes of a chunked body, so all of the framing counts as its end.
     fn get_body_end(&self) -> u64 {
         let is_final = self.descriptor.get_descriptor().is_final();
-        self.output.lengths.queued - ALERT_LENGTH * u64::from(is_final)
+        (self.output.lengths.queued - ALERT_LENGTH * u64::from(is_final))
+            .saturating_sub(self.framing_length)
     }
 
     fn count_bytes(&mut self, context: &mut Context) {

@@ -88,7 +88,7 @@ pub(super) struct OpenResponse {
     granted_length: Option<u64>,
     /// The sent bytes that the statistics include.
     counted_length: u64,
-    allowances: Box<[Allowance]>,
+    pub allowances: Box<[Allowance]>,
     /// `None` without logs and statistics.
     record: Option<ResponseRecord>,
 }
@@ -97,7 +97,8 @@ impl OpenResponse {
     pub fn to_summary(&self, client_address: IpAddr, context: &Context) -> ResponseSummary {
         let (edge_name, mut log_prefix) = (context.peer.identity.name.clone(), Vec::new());
         if let Some(record) = &self.record {
-            record.write_outcome_prefix(&edge_name, &mut log_prefix);
+            let framing_length = (self.end - self.body_start).saturating_sub(self.body_length);
+            record.write_descriptor_prefix(&edge_name, framing_length, &mut log_prefix);
         }
         ResponseSummary {
             edge_name,

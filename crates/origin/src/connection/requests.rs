@@ -617,9 +617,9 @@ impl Established {
         if !response.status.is_success() {
             content.allowances = Box::default();
         }
-        let pacers = (content.allowances.iter()).filter(|allowance| allowance.is_paced());
-        let pacers = Box::from_iter(pacers.cloned());
         let open_response = self.record_start(request, &response, context);
+        let allowances = open_response.iter().flat_map(|open| &open.allowances);
+        let pacers = Box::from_iter(allowances.filter(|allowance| allowance.is_paced()).cloned());
         (self.progressed_at, self.deferred_since) = (context.now, None);
         let is_refusal = response.status == http::StatusCode::SERVICE_UNAVAILABLE;
         let (site, date) = (&context.environment.site, &context.environment.date);

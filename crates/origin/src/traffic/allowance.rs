@@ -63,6 +63,8 @@ pub(crate) struct Allowance {
     /// When the body may continue. `None` if it fits the client's burst, and so needs no pacing.
     ready_at: Option<Instant>,
     reserved_length: u64,
+    /// The part of a paced body that has not been charged to the rate.
+    uncharged_length: u64,
 }
 
 /// The rule that limits a request, and the client as its edge states it.
@@ -100,6 +102,7 @@ impl Allowance {
             day: read_day(),
             ready_at: None,
             reserved_length: 0,
+            uncharged_length: 0,
         };
         if limit.bytes_per_second.is_some() {
             let delay = balance.rate_time.saturating_sub(BURST_TIME);
@@ -119,10 +122,18 @@ impl Allowance {
     }
 
     /// Charges the whole body to the quota at once, so that parallel downloads cannot all pass it.
+    /// A paced body is charged to the rate one slice ahead, so that later requests see every waiting one.
     pub fn reserve_body(&mut self, length: u64, now: Instant) {
-        self.reserved_length = length;
-        let rate_time = self.to_rate_time(if self.is_paced() { 0 } else { length });
-        self.add_charge(length as i64, rate_time, now);
+        let charged_length = match self.is_paced() {
+            true => length.min(self.get_max_slice_length()),
+            false => length,
+        };
+        (self.reserved_length, self.uncharged_length) = (length, length - charged_length);
+        let rate_time = self.to_rate_time(charged_length);
+        let balance = self.add_charge(length as i64, rate_time, now);
+        if let Some(ready_at) = &mut self.ready_at {
+            *ready_at = now + balance.rate_time.saturating_sub(rate_time + BURST_TIME);
+        }
     }
 
     /// Returns the part of the reservation beyond `sent_length` to the quota.
@@ -141,15 +152,25 @@ impl Allowance {
         if self.ready_at > Some(now) {
             return 0;
         }
+        self.get_max_slice_length()
+    }
+
+    fn get_max_slice_length(&self) -> u64 {
         let length =
             self.limit.bytes_per_second.unwrap_or(u64::MAX) as f64 * SLICE_TIME.as_secs_f64();
         (length as u64).clamp(RECORD_LENGTH, MAX_SLICE_LENGTH) / RECORD_LENGTH * RECORD_LENGTH
     }
 
-    /// The body then waits behind the client's other slices, so its downloads take turns.
+    /// Charges the next slice, which waits behind the client's other slices, so its downloads take turns.
     pub fn record_slice(&mut self, length: u64, now: Instant) {
-        let balance = self.add_charge(0, self.to_rate_time(length), now);
-        self.ready_at = Some(now + balance.rate_time.saturating_sub(BURST_TIME));
+        let charged_length = length.min(self.uncharged_length);
+        if charged_length == 0 {
+            return;
+        }
+        self.uncharged_length -= charged_length;
+        let rate_time = self.to_rate_time(charged_length);
+        let balance = self.add_charge(0, rate_time, now);
+        self.ready_at = Some(now + balance.rate_time.saturating_sub(rate_time + BURST_TIME));
     }
 
     fn to_rate_time(&self, length: u64) -> Duration {
@@ -188,14 +209,16 @@ mod tests {
             edge: &"edge".into(),
             address: [192, 0, 2, 7].into(),
         };
-        Allowance::new(usage, client, Some(length), now)
+        let mut allowance = Allowance::new(usage, client, Some(length), now)?;
+        allowance.reserve_body(length, now);
+        Ok(allowance)
     }
 
     #[test]
     fn downloads_of_one_client_share_its_rate_evenly() {
         let (usage, start) = (Arc::default(), Instant::now());
         assert!(
-            !create_allowance(&usage, RATE, start)
+            !create_allowance(&Arc::default(), RATE, start)
                 .ok()
                 .unwrap()
                 .is_paced()
@@ -220,6 +243,28 @@ mod tests {
             lengths.iter().all(|length| *length > 11 * RATE),
             "{lengths:?}"
         );
+    }
+
+    #[test]
+    fn waiting_bodies_count_against_later_requests() {
+        let (usage, now) = (Arc::default(), Instant::now());
+        let results = (0..200).map(|_| create_allowance(&usage, 1 << 40, now));
+        let bodies = Vec::from_iter(results.filter_map(Result::ok));
+        assert_eq!(bodies.len(), 45);
+        for body in bodies {
+            assert!(body.get_slice_length(now + MAX_RATE_DELAY) > 0);
+        }
+    }
+
+    #[test]
+    fn paced_body_is_charged_to_the_rate_once() {
+        let (usage, now) = (Arc::default(), Instant::now());
+        let mut allowance = create_allowance(&usage, 2 * RATE, now).ok().unwrap();
+        for _ in 0..10 {
+            allowance.record_slice(RATE / 5, now);
+        }
+        let balance = usage.lock_table().get_balance(&allowance.account, now);
+        assert!(balance.rate_time.abs_diff(Duration::from_secs(2)) < Duration::from_millis(1));
     }
 
     #[test]

@@ -14,11 +14,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use splitkey_catalog::{Catalog, CatalogState};
-use splitkey_link::{
-    blocks::BlockListVersion,
-    plain_http::PlainHttpServers,
-    rpc::{self, Routes},
-};
+use splitkey_link::{blocks::BlockListVersion, plain_http::PlainHttpServers, rpc::Routes};
 use splitkey_network::BlockList;
 use tokio::sync::watch;
 
@@ -27,6 +23,7 @@ pub use self::statistics::Statistics;
 pub(crate) use self::{
     admin::create_admin_routes,
     allowance::{Allowance, Excess, LimitedClient},
+    exchange::UsageExchange,
     record::{Field, RecordText, RequestedContent, ResponseRecord},
     statistics::StatisticsRecorder,
 };
@@ -51,13 +48,8 @@ impl ClientControls {
         (self.plain_http_servers.lock()).get_servers(state.get_site_settings())
     }
 
-    /// Follows the catalog on the current tokio runtime, and returns the routes for other nodes.
-    pub(crate) fn start(
-        &self,
-        catalog: &Catalog,
-        admission: Admission,
-        client: rpc::Client,
-    ) -> Routes {
+    /// Follows the catalog on the current tokio runtime, and returns the routes for edges.
+    pub(crate) fn start(&self, catalog: &Catalog, admission: Admission) -> Routes {
         blocks::start_indexer(
             self.block_list.clone(),
             self.block_version.clone(),
@@ -68,11 +60,6 @@ impl ClientControls {
             self.plain_http_servers.clone(),
             catalog.clone(),
             admission,
-        ))
-        .merge(exchange::start_exchange(
-            self.usage.clone(),
-            client,
-            catalog.clone(),
         ))
     }
 }

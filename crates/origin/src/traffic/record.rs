@@ -125,6 +125,9 @@ struct OutcomePrefix<'a> {
     user_agent: Option<Cow<'a, str>>,
     path: Option<Cow<'a, str>>,
     archive: Option<Cow<'a, str>>,
+    /// The bytes that chunked framing adds to the body. Only a descriptor has it.
+    #[serde(default, skip_serializing)]
+    framing_length: u64,
 }
 
 impl ResponseRecord {
@@ -180,13 +183,22 @@ impl ResponseRecord {
             user_agent: self.get_optional_text(Field::UserAgent),
             path: self.get_optional_text(Field::Path),
             archive: self.get_optional_text(Field::Archive),
+            framing_length: 0,
         };
         serde_json::to_writer(&mut *output, &prefix).expect("writing to a Vec cannot fail");
         output.pop();
     }
 
-    /// Reads a descriptor's `log_prefix`. Returns `None` if its home kept no record.
-    pub fn from_outcome_prefix(prefix: &[u8]) -> Option<Self> {
+    /// Appends a descriptor's `log_prefix`.
+    pub fn write_descriptor_prefix(&self, edge: &str, framing_length: u64, output: &mut Vec<u8>) {
+        self.write_outcome_prefix(edge, output);
+        if framing_length > 0 {
+            output.extend(format!(",\"framing_length\":{framing_length}").bytes());
+        }
+    }
+
+    /// Returns the record and the framing length in a descriptor's `log_prefix`, or `None` if its home kept no record.
+    pub fn from_descriptor_prefix(prefix: &[u8]) -> Option<(Self, u64)> {
         let prefix: OutcomePrefix = serde_json::from_slice(&[prefix, b"}"].concat()).ok()?;
         let fields = [
             prefix.archive.unwrap_or_default(),
@@ -198,7 +210,7 @@ impl ResponseRecord {
             prefix.protocol,
             prefix.referer.unwrap_or_default(),
         ];
-        Some(Self {
+        let record = Self {
             id: u64::from_str_radix(&prefix.id, 16).unwrap_or_default(),
             client_address: prefix.claimed_client_address,
             // No other mode has descriptors.
@@ -206,7 +218,8 @@ impl ResponseRecord {
             status: prefix.status,
             body_length: prefix.body_length,
             text: RecordText::from_fields(fields.each_ref().map(|field| field.as_bytes())),
-        })
+        };
+        Some((record, prefix.framing_length))
     }
 
     #[cfg(test)]
@@ -238,22 +251,23 @@ mod tests {
 
     fn format_prefix(record: &ResponseRecord) -> Vec<u8> {
         let mut prefix = Vec::new();
-        record.write_outcome_prefix("edge-0", &mut prefix);
+        record.write_descriptor_prefix("edge-0", 7, &mut prefix);
         prefix
     }
 
     #[test]
     fn descriptor_carries_every_field() {
         let prefix = format_prefix(&ResponseRecord::create_example());
-        let record = ResponseRecord::from_outcome_prefix(&prefix).unwrap();
+        let (record, framing_length) = ResponseRecord::from_descriptor_prefix(&prefix).unwrap();
+        assert_eq!(framing_length, 7);
         assert_eq!(format_prefix(&record), prefix);
-        assert!(ResponseRecord::from_outcome_prefix(b"").is_none());
+        assert!(ResponseRecord::from_descriptor_prefix(b"").is_none());
     }
 
     #[test]
     fn prefix_of_release_0_4_0_is_read() {
         let prefix = br#"{"host":"h","edge":"e","claimed_client_address":"::1","mode":"split","method":"GET","target":"/a","status":206,"body_length":9"#;
-        let record = ResponseRecord::from_outcome_prefix(prefix).unwrap();
+        let (record, _) = ResponseRecord::from_descriptor_prefix(prefix).unwrap();
         assert_eq!((record.status, record.body_length), (206, 9));
         assert_eq!(record.get_text(Field::Target), "/a");
     }
