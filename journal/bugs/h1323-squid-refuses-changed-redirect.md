@@ -5,4 +5,5 @@
 - **Cause:** squid revalidates the stored redirect with its `Date` in `If-Modified-Since`. `refuse_external_redirect` (crates/http/src/selection/redirect.rs) takes that for a client's outdated copy.
   A 412 does not remove squid's entry, so the next request is the same.
 - **Fix:** `no-store` on redirects, as for [W1322](w1322-squid-keeps-removed-redirect.md), which has the cost.
+  A squid that still holds a redirect from 0.5.0 when the target changes needs that URL purged, because a 412 replaces no entry.
 - **Test:** `H1323`.

@@ -11,19 +11,29 @@ Got: 1.7 to 2.1 s instead of 5 ms, for as long as the partition lasts.
 import contextlib
 import statistics
 import time
+from pathlib import Path
 
 import pytest
 
-from regressions.support.case import IS_CONTROL
-from regressions.support.commands import run_checked
+from regressions.support.case import IS_CONTROL, require_condition
+from regressions.support.cluster import start_command
 from regressions.support.fleet_cluster import FleetCluster, partition_nodes
-from regressions.support.waiting import measure_wait_time
+from regressions.support.waiting import measure_wait_time, wait_until
+
+
+def count_block_changes(cluster):
+    return sum(Path(origin["log"]).read_text().count("changed the blocked networks") for origin in cluster.origins)
 
 
 def measure_block_delay(cluster, network_count):
-    run_checked(cluster, "block", f"198.51.100.{2 * network_count}/32")
-    edge = cluster.edges[0]
-    return measure_wait_time(lambda: cluster.sum_metrics(edge, "edge_blocked_networks") == network_count, 30, 0.02)
+    """Measures from the commit. The command then waits for the region that is cut off, and fails."""
+    edge, change_count = cluster.edges[0], count_block_changes(cluster)
+    process = start_command(cluster, "block", f"198.51.100.{2 * network_count}/32")
+    require_condition(wait_until(lambda: count_block_changes(cluster) > change_count, 60, 0.01), "no block was stored")
+    delay = measure_wait_time(lambda: cluster.sum_metrics(edge, "edge_blocked_networks") == network_count, 30, 0.02)
+    output = process.communicate(timeout=120)[0]
+    require_condition(process.returncode == 0 or "the change is stored" in output, output)
+    return delay
 
 
 @pytest.mark.bug("B625")
