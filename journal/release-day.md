@@ -108,3 +108,8 @@ the longest stall is 4.9 s (target 5 s), and the origins send 1.00 copies of the
 | The third origin then starts with an empty disk | It has the content after 23 s, and 1,800 running downloads 2 s later. 9 downloads stall for up to 4.6 s while it copies | Takes over within 30 s |
 | Each origin restarts in place under 20,000 downloads | None cut. Each old process exits within 12 s | None; 60 s |
 | All origins are then cut off twice for 60 s, 55 s apart | **38 of 20,000 are lost.** 29 began in the 4 s before an outage and had no reserve yet; 9 had only 19 to 30 s of it | None |
+
+## The runs for release 0.5.1
+
+**Question.** Do the changes to fills end the long stalls at 1,000 cold edges, and do those to admission and reserves save the downloads that two outages lost at 500,000?
+One machine runs neither 1,000 edges with their own cores nor 5 Tbit/s of tags, so both runs repeat those of release 0.5.0 on separate machines.

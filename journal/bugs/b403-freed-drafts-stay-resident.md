@@ -7,3 +7,13 @@
   Cold origins have 1.4 to 5.6% against 1.1 to 31%, with medians near 1.8% for both. CPU time in five alternating rounds differed by +9, -8, -4 and +4%, within the ranges.
 - **That was not all.** The test failed again on a busy machine, at 302 MiB. The record of the snapshot file held that file's whole state, and so a rejected draft,
   beside the one in Raft's snapshot and the open one. It now holds a summary. Three runs then grew by 232 to 261 MiB.
+- **A third time.** Under load, the origin grew by 241 to over 300 MiB, and one run in eight failed. Its size between publishes rose by 3 MiB each, to 270 MiB, although a draft has about 100.
+
+  | Attempt | Growth in MiB, on a busy machine |
+  |---|---|
+  | Raft takes a snapshot when its last one holds a failed draft | No change, because the freed memory stayed resident. Not kept |
+  | The manifest, which has every open batch, is written without two copies | 241 to 291, and 1 of 12 over the cap |
+  | Its buffer also starts at twice the previous length | 249 to 298, and 1 of 12 over the cap |
+  | **mimalloc also returns free ranges of 64 KiB, not only whole huge pages** | 207 to 260 in 10 runs |
+
+  The few live blocks of many threads had kept most huge pages resident. The cost is that such a page is split.

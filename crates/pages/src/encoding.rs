@@ -7,7 +7,7 @@
 use std::{
     cell::RefCell,
     io,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     thread::LocalKey,
 };
 
@@ -104,13 +104,14 @@ impl Encoder {
     }
 
     pub fn encode_value(self, value: &impl Serialize) -> io::Result<(Manifest, Self)> {
-        let (payload, mut encoder) = run_in_context(&ENCODER, self, || postcard::to_vec(value));
-        let payload =
-            payload.map_err(|error| (encoder.error.take()).unwrap_or(io::Error::other(error)))?;
-        Ok((
-            Manifest(encode_record(&encoder.children, &payload)),
-            encoder,
-        ))
+        // A manifest can have gigabytes, and each copy or reallocation would stay resident beside it.
+        let mut record = Vec::with_capacity(2 * self.target.last_manifest_length.load(Relaxed));
+        let (result, mut encoder) =
+            run_in_context(&ENCODER, self, || postcard::to_extend(value, &mut record));
+        result.map_err(|error| (encoder.error.take()).unwrap_or(io::Error::other(error)))?;
+        record.splice(..0, encode_record(&encoder.children, &[]));
+        (encoder.target.last_manifest_length).store(record.len(), Relaxed);
+        Ok((Manifest(record.into()), encoder))
     }
 
     /// Adds `link` to the children, unless its page has to be encoded. Returns whether it has.

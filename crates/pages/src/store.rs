@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -79,6 +79,7 @@ pub struct PageStore {
     /// Those that the last repair has found nowhere.
     pub(crate) lost: Mutex<Vec<PageHash>>,
     read_count: AtomicU64,
+    pub(crate) last_manifest_length: AtomicUsize,
     /// Is asked for the pages that this store cannot read.
     replacement: OnceLock<Arc<PageStore>>,
 }
@@ -93,6 +94,7 @@ impl PageStore {
             unreadable: Mutex::default(),
             lost: Mutex::default(),
             read_count: AtomicU64::new(0),
+            last_manifest_length: AtomicUsize::new(0),
             replacement: OnceLock::new(),
         })
     }

@@ -69,6 +69,8 @@ impl Cli {
             // With the default of 1 s, the freed memory of large publishes stays resident beside that of
             // the next ones (journal/bugs/b403-freed-drafts-stay-resident.md).
             mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 100);
+            // In KiB. By default, one live block keeps its whole huge page resident.
+            mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
         }
         if let Origin(_) | Edge(_) = self.command {
             // Once a process has threads, each doubling of its descriptor table blocks `accept`

@@ -33,6 +33,26 @@ pub enum SnapshotContent<Pages> {
     Paged(Pages),
 }
 
+struct WriterFlavor<W>(W);
+
+impl<W: Write> postcard::ser_flavors::Flavor for WriterFlavor<W> {
+    type Output = ();
+    type PushError = io::Error;
+    type FinalizeError = io::Error;
+
+    fn try_extend(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all(bytes)
+    }
+
+    fn try_push(&mut self, byte: u8) -> io::Result<()> {
+        self.0.write_all(&[byte])
+    }
+
+    fn finalize(self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Returns the number of bytes written.
 pub fn write_snapshot(
     progress: &Progress,
@@ -46,7 +66,13 @@ pub fn write_snapshot(
         SnapshotContent::Whole(catalog) => catalog.write_snapshot(&mut buffered)?,
         SnapshotContent::Paged(paged) => {
             buffered.write_all(&MANIFEST_TAG)?;
-            buffered.write_all(&encode_message(paged))?;
+            // A manifest has the changes of all open publications, so it is not copied.
+            postcard::serialize_with_flavor(paged, WriterFlavor(&mut buffered)).map_err(
+                |error| match error {
+                    postcard::SerializerError::PushError(error) => error,
+                    error => io::Error::other(error),
+                },
+            )?;
         }
     }
     buffered.into_inner()?.write_frame(&[])?;
