@@ -152,7 +152,13 @@ impl Response {
         }
     }
 
-    pub fn move_trailer_to_head(&mut self) {
+    /// Puts the body's length and its entity tag in the head, whichever program the request names.
+    pub fn disable_chunks(&mut self) {
+        self.client.remove(Capabilities::NEEDS_CHUNKED_BODY);
+        self.move_trailer_to_head();
+    }
+
+    fn move_trailer_to_head(&mut self) {
         self.head.extend(std::mem::take(&mut self.trailer).bytes());
     }
 

@@ -20,8 +20,8 @@ from regressions.support.tcp_proxies import CuttingProxy
 RULE = '[[rule]]\nname = "images"\naction = "limit"\npaths = ["/iso"]\nbytes_per_second = "10 MB"\n'
 
 
-@pytest.mark.bug("B716", "default", xfail=True)
-@pytest.mark.bug("B716", "cut", xfail=True)
+@pytest.mark.bug("B716", "default")
+@pytest.mark.bug("B716", "cut")
 def test_rate_rule_removes_etag_at_proxy(cluster):
     content, is_cut = create_content(1, 30 * MIB), "cut" in ARGUMENTS
     cluster.publish_files({"iso/a.iso": content})

@@ -354,8 +354,10 @@ impl Established {
                 if self.get_body_mode() == Mode::Digest && request.method != "HEAD" {
                     self.outcomes.next_content.granted_length =
                         replace_body_with_manifest(&mut response, context);
-                    // A digest client reads no trailer. `splitkey proxy` writes its own.
-                    response.move_trailer_to_head();
+                }
+                if self.transport.get_mode() == Mode::Digest {
+                    // A digest client resumes by length and tag. `splitkey proxy` frames the body itself.
+                    response.disable_chunks();
                 }
                 self.start_response(&request, response, permit, context);
             }
