@@ -57,7 +57,7 @@ that charges prefixes also has a hard limit for the edge. The list comes from th
 
 | Pool | Charges | A party beyond its share |
 |---|---|---|
-| Connections of a shared proxy | Address, up to three quarters | Waits |
+| Connections of a shared proxy | Address, up to three quarters | Waits, and loses its paused downloads to an address below an equal share (H200) |
 | DNS over TCP | Address | Loses its oldest connection (X618) |
 
 ## Pools that charge nobody

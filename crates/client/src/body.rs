@@ -1,15 +1,14 @@
 //! A response body that resumes the same version on a fresh session after a failure.
 
-use std::ops::Range;
-
 use bytes::{Buf, Bytes};
 use futures::{Stream, TryStreamExt};
-use http::{HeaderValue, Method, Response, StatusCode, header, response::Parts};
+use http::{Method, Response, StatusCode, header};
 use splitkey_link::digest::BODY_HEADER;
 
 use crate::{
     Client, Error,
     manifest_reader::ManifestReader,
+    resumption::BodyExtent,
     retry::RetryState,
     session::{ByteStream, KEY_MISMATCH, Session, SiteRequest},
 };
@@ -24,6 +23,7 @@ pub struct Body {
     request: SiteRequest,
     retry: RetryState,
     key_retry_count: u8,
+    is_digest: bool,
     /// `None` after a failure, and after the end of the body.
     session: Option<Session>,
     source: Source,
@@ -42,6 +42,7 @@ impl Body {
             request,
             retry,
             key_retry_count: 0,
+            is_digest: session.is_digest,
             session: None,
             source,
         };
@@ -57,6 +58,10 @@ impl Body {
                 None => self.resume().await?,
             };
             match self.source.read_chunk(&mut session).await {
+                Ok(_) if self.source.has_wrong_length() => {
+                    let message = "the body's length contradicts Content-Range or Content-Length";
+                    return Err(Error::Network(message.into()));
+                }
                 Ok(chunk) => {
                     self.keep_or_release_session(session);
                     if !chunk.is_empty() {
@@ -89,6 +94,18 @@ impl Body {
         })
     }
 
+    pub(crate) fn has_several_ranges(&self) -> bool {
+        self.source.extent.is_multipart()
+    }
+
+    /// See [`ManifestReader::get_transfer_before_gap`].
+    pub(crate) fn get_transfer_before_gap(&self) -> Option<(tokio::time::Instant, u64)> {
+        match &self.source.reader {
+            BodyReader::Manifest(reader) => reader.get_transfer_before_gap(),
+            BodyReader::Plain(_) => None,
+        }
+    }
+
     fn keep_or_release_session(&mut self, session: Session) {
         if self.source.is_finished() {
             self.client.release_session(&self.request.url, session);
@@ -99,41 +116,36 @@ impl Body {
 
     async fn resume(&mut self) -> Result<Session, Error> {
         let mut request = self.request.clone();
-        if let Source::Plain(plain) = &self.source {
-            let (Some(range), Some(etag)) = (&plain.remaining, &plain.etag) else {
-                return Err(Error::VersionChanged);
-            };
-            let range = format!("bytes={}-{}", range.start, range.end - 1);
-            request.headers.insert(
-                header::RANGE,
-                range.try_into().expect("digits are a valid header value"),
-            );
-            request.headers.insert(header::IF_RANGE, etag.clone());
-        }
+        (self.source.extent).request_rest(&mut request.headers, self.is_digest)?;
         let (session, response) = self.client.open_response(&request, &mut self.retry).await?;
-        match (&mut self.source, response.into_body()) {
-            (Source::Manifest(reader), Source::Manifest(later)) => reader.resume(*later)?,
-            (Source::Plain(plain), Source::Plain(later)) => plain.resume(later)?,
-            _ => return Err(Error::VersionChanged),
+        let mut later = response.into_body();
+        let skip_length = self.source.extent.continue_with(&later.extent)?;
+        match &mut later.reader {
+            BodyReader::Manifest(reader) => reader.skip_bytes(skip_length),
+            BodyReader::Plain(plain) => plain.skip_length = skip_length,
         }
+        self.source.reader = later.reader;
         Ok(session)
     }
 }
 
-pub(crate) enum Source {
+pub(crate) struct Source {
+    extent: BodyExtent,
+    reader: BodyReader,
+}
+
+enum BodyReader {
     Manifest(Box<ManifestReader>),
     /// Bytes that TLS to the site authenticates.
     Plain(PlainBody),
 }
 
-pub(crate) struct PlainBody {
+struct PlainBody {
     stream: ByteStream,
-    /// File offsets still to be read, if the length is known.
-    remaining: Option<Range<u64>>,
+    /// Bytes still to be read from `stream`, if that is known.
+    remaining_length: Option<u64>,
     /// Bytes at the start of `stream` that an earlier response has provided.
     skip_length: u64,
-    /// A strong validator, if the body is one range of the file.
-    etag: Option<HeaderValue>,
 }
 
 impl Source {
@@ -148,7 +160,7 @@ impl Source {
             .headers
             .remove(BODY_HEADER)
             .is_some_and(|value| value == "manifest");
-        let source = if has_body && is_manifest && session.is_digest {
+        let (reader, length) = if has_body && is_manifest && session.is_digest {
             let mut json = Vec::new();
             while let Some(chunk) = stream.try_next().await?
                 && json.len() <= MAX_MANIFEST_LENGTH
@@ -157,85 +169,63 @@ impl Source {
             }
             let (reader, length) = ManifestReader::parse(&json)?;
             head.headers.insert(header::CONTENT_LENGTH, length.into());
-            Self::Manifest(Box::new(reader))
+            (BodyReader::Manifest(Box::new(reader)), Some(length))
         } else {
-            Self::Plain(PlainBody::new(&head, has_body, stream))
+            let length = match has_body {
+                true => (head.headers.get(header::CONTENT_LENGTH))
+                    .filter(|_| !head.headers.contains_key(header::TRANSFER_ENCODING))
+                    .and_then(|value| value.to_str().ok()?.parse().ok()),
+                false => Some(0),
+            };
+            let plain = PlainBody {
+                stream,
+                remaining_length: length,
+                skip_length: 0,
+            };
+            (BodyReader::Plain(plain), length)
         };
-        Ok(Response::from_parts(head, source))
+        let extent = BodyExtent::new(&head, length);
+        Ok(Response::from_parts(head, Self { extent, reader }))
     }
 
     fn is_finished(&self) -> bool {
-        match self {
-            Self::Manifest(reader) => reader.is_finished(),
-            Self::Plain(plain) => plain.remaining.as_ref().is_some_and(Range::is_empty),
+        match &self.reader {
+            BodyReader::Manifest(reader) => reader.is_finished(),
+            BodyReader::Plain(plain) => plain.remaining_length == Some(0),
         }
     }
 
     /// The result can be empty.
     async fn read_chunk(&mut self, session: &mut Session) -> Result<Bytes, Error> {
-        match self {
-            Self::Manifest(reader) => reader.read_chunk(session).await,
-            Self::Plain(plain) => {
-                let mut chunk = plain.stream.try_next().await?;
-                if let Some(chunk) = &mut chunk {
-                    let length = plain.skip_length.min(chunk.len() as u64);
-                    chunk.advance(length as usize);
-                    plain.skip_length -= length;
-                }
-                match (&chunk, &mut plain.remaining) {
-                    (Some(chunk), Some(range)) => range.start += chunk.len() as u64,
-                    (Some(_), None) => {}
-                    (None, remaining) => *remaining = Some(0..0),
-                }
-                Ok(chunk.unwrap_or_default())
-            }
-        }
+        let chunk = match &mut self.reader {
+            BodyReader::Manifest(reader) => reader.read_chunk(session).await?,
+            BodyReader::Plain(plain) => plain.read_chunk().await?,
+        };
+        self.extent.offset = self.extent.offset.saturating_add(chunk.len() as u64);
+        Ok(chunk)
+    }
+
+    /// Whether the responses' bodies have contradicted the lengths in their heads.
+    fn has_wrong_length(&self) -> bool {
+        let BodyExtent { offset, end, .. } = self.extent;
+        let is_skipping = matches!(&self.reader, BodyReader::Plain(plain) if plain.skip_length > 0);
+        end.is_some_and(|end| offset > end)
+            || (self.is_finished() && (is_skipping || end.is_some_and(|end| offset < end)))
     }
 }
 
 impl PlainBody {
-    fn new(head: &Parts, has_body: bool, stream: ByteStream) -> Self {
-        let get_header = |name| head.headers.get(name)?.to_str().ok();
-        let length: Option<u64> = if has_body {
-            get_header(header::CONTENT_LENGTH)
-                .filter(|_| !head.headers.contains_key(header::TRANSFER_ENCODING))
-                .and_then(|value| value.parse().ok())
-        } else {
-            Some(0)
+    async fn read_chunk(&mut self) -> Result<Bytes, Error> {
+        let Some(mut chunk) = self.stream.try_next().await? else {
+            self.remaining_length = Some(0);
+            return Ok(Bytes::new());
         };
-        let start: Option<u64> = match head.status {
-            StatusCode::OK => Some(0),
-            StatusCode::PARTIAL_CONTENT => get_header(header::CONTENT_RANGE).and_then(|value| {
-                value
-                    .strip_prefix("bytes ")?
-                    .split_once('-')?
-                    .0
-                    .parse()
-                    .ok()
-            }),
-            _ => None,
-        };
-        let etag = head
-            .headers
-            .get(header::ETAG)
-            .filter(|etag| start.is_some() && etag.as_bytes().starts_with(b"\""));
-        let start = start.unwrap_or_default();
-        Self {
-            stream,
-            remaining: length.and_then(|length| Some(start..start.checked_add(length)?)),
-            skip_length: 0,
-            etag: etag.cloned(),
+        if let Some(length) = &mut self.remaining_length {
+            *length -= chunk.len() as u64;
         }
-    }
-
-    /// Continues with `later`, if that has the rest of the same version. A server may ignore the
-    /// range, as the site does for listings.
-    fn resume(&mut self, later: Self) -> Result<(), Error> {
-        self.skip_length = (self.remaining.as_ref().zip(later.remaining))
-            .filter(|(rest, offered)| later.etag == self.etag && offered.end == rest.end)
-            .and_then(|(rest, offered)| rest.start.checked_sub(offered.start))
-            .ok_or(Error::VersionChanged)?;
-        self.stream = later.stream;
-        Ok(())
+        let length = self.skip_length.min(chunk.len() as u64);
+        chunk.advance(length as usize);
+        self.skip_length -= length;
+        Ok(chunk)
     }
 }

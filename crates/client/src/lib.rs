@@ -37,8 +37,10 @@ mod manifest_reader;
 pub mod pending_file;
 pub mod proxy;
 mod receive_buffer;
+mod resumption;
 mod retry;
 mod session;
+mod session_pool;
 mod tls;
 
 pub use body::Body;

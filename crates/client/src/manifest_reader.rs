@@ -6,6 +6,7 @@ use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use splitkey_link::digest::{Manifest, Part};
 use splitkey_store::{BlobRef, GROUP_SIZE, stream::Decoder};
+use tokio::time::Instant;
 
 use crate::{
     Error,
@@ -16,11 +17,14 @@ pub(crate) struct ManifestReader {
     /// Its `parts` were moved to `remaining_parts`.
     manifest: Manifest,
     remaining_parts: VecDeque<Part>,
+    /// The rest of a text that was partly skipped. It precedes `remaining_parts`.
+    partial_text: Bytes,
     transfer: Option<Transfer>,
 }
 
 /// One blob read, which can cover several parts.
 struct Transfer {
+    request_time: Instant,
     decoder: Decoder,
     stream: ByteStream,
     encoded: Bytes,
@@ -52,27 +56,57 @@ impl ManifestReader {
             Self {
                 manifest,
                 remaining_parts,
+                partial_text: Bytes::new(),
                 transfer: None,
             },
             length,
         ))
     }
 
-    /// Continues with the token and edge of a later response, if that names the same blob.
-    pub fn resume(&mut self, later: Self) -> Result<(), Error> {
-        if (later.manifest.hash, later.manifest.size) != (self.manifest.hash, self.manifest.size) {
-            return Err(Error::VersionChanged);
-        }
-        self.manifest = later.manifest;
-        self.transfer = None;
-        Ok(())
+    /// Drops the first `skip_length` bytes of the body without reading them.
+    pub fn skip_bytes(&mut self, mut skip_length: u64) {
+        self.remaining_parts.retain_mut(|part| {
+            let (skipped_length, remaining_length) = match part {
+                Part::Text { text } => {
+                    let length = skip_length.min(text.len() as u64);
+                    if length > 0 {
+                        self.partial_text =
+                            Bytes::from(std::mem::take(text)).slice(length as usize..);
+                    }
+                    (length, text.len() as u64)
+                }
+                Part::Range { offset, length } => {
+                    let skipped_length = skip_length.min(*length);
+                    *offset += skipped_length;
+                    *length -= skipped_length;
+                    (skipped_length, *length)
+                }
+            };
+            skip_length -= skipped_length;
+            remaining_length > 0
+        });
+    }
+
+    /// Returns when the current blob read was requested, and its unread length, if another must follow.
+    pub fn get_transfer_before_gap(&self) -> Option<(Instant, u64)> {
+        let Transfer {
+            request_time,
+            range,
+            ..
+        } = self.transfer.as_ref()?;
+        (self.remaining_parts.iter())
+            .any(|part| matches!(part, Part::Range { offset, .. } if !range.contains(offset)))
+            .then_some((*request_time, range.end - range.start))
     }
 
     pub fn is_finished(&self) -> bool {
-        self.remaining_parts.is_empty()
+        self.partial_text.is_empty() && self.remaining_parts.is_empty()
     }
 
     pub async fn read_chunk(&mut self, session: &mut Session) -> Result<Bytes, Error> {
+        if !self.partial_text.is_empty() {
+            return Ok(std::mem::take(&mut self.partial_text));
+        }
         let (offset, length) = match self.remaining_parts.front_mut() {
             Some(&mut Part::Range { offset, length }) if length > 0 => (offset, length),
             _ => {
@@ -95,6 +129,7 @@ impl ManifestReader {
                     size: self.manifest.size,
                 };
                 Transfer {
+                    request_time: Instant::now(),
                     stream: session.read_blob(&self.manifest, &range).await?,
                     decoder: Decoder::new(blob, range.clone()),
                     encoded: Bytes::new(),

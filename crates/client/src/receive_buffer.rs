@@ -28,8 +28,9 @@ const MIN_DRAIN_LENGTH: u64 = 256 << 10;
 /// Linux reopens a window once a sixteenth of the socket's buffer is free.
 const DRAIN_DIVISOR: u64 = 8;
 
+pub(crate) const MEMORY_BUDGET_SIZE: usize = 256 << 20;
 /// One permit for each byte that the process's connections may hold.
-static MEMORY_BUDGET: Semaphore = Semaphore::const_new(256 << 20);
+pub(crate) static MEMORY_BUDGET: Semaphore = Semaphore::const_new(MEMORY_BUDGET_SIZE);
 
 /// A socket's input. If none has arrived for [`MAX_CLOSED_WINDOW_DURATION`], a part of what the
 /// kernel holds is moved to memory.

@@ -75,10 +75,10 @@ impl RetryState {
             .filter(|address| !self.tampering_addresses.contains(address))
             .peekable();
         let is_every_address_tampering = usable.peek().is_none() && !addresses.is_empty();
-        if let Some(&address) = usable.find(|address| !self.failed_addresses.contains(address))
-            && self.retry_after.is_none()
-        {
-            return Ok(Step::Connect(address));
+        let untried = usable.filter(|address| !self.failed_addresses.contains(address));
+        let untried = Vec::from_iter(untried.copied());
+        if !untried.is_empty() && self.retry_after.is_none() {
+            return Ok(Step::Connect(untried));
         }
         if is_every_address_tampering || self.delay_count >= max_retries {
             return Err(self
@@ -104,7 +104,8 @@ impl RetryState {
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Step {
-    Connect(SocketAddr),
+    /// Has at least one address, in order of preference.
+    Connect(Vec<SocketAddr>),
     Wait(Duration),
 }
 
@@ -136,8 +137,9 @@ mod tests {
         let mut attempts = Vec::new();
         let error = loop {
             match state.plan_attempt(&addresses, 2) {
-                Ok(Step::Connect(address)) => {
-                    attempts.push(address);
+                Ok(Step::Connect(untried)) => {
+                    let address = untried[0];
+                    attempts.extend(untried);
                     state
                         .record_failure(Some(address), Error::Network("reset".into()))
                         .unwrap();

@@ -47,6 +47,8 @@ pub(crate) struct SiteRequest {
     /// The path and query to send. `url` replaces backslashes, and resolves `..` unlike the site.
     pub target: String,
     pub headers: HeaderMap,
+    /// `false` after a redirect to another host, which the configured edges need not serve.
+    pub uses_configured_edges: bool,
 }
 
 pub(crate) struct Session {
@@ -74,10 +76,11 @@ impl Session {
         connector: &TlsConnector,
         server_name: ServerName<'static>,
         address: SocketAddr,
+        socket: TcpStream,
         stall_timeout: Duration,
     ) -> Result<Self, Error> {
         let (site, is_digest) =
-            open_connection(connector, server_name.clone(), address, stall_timeout).await?;
+            open_connection(connector, server_name.clone(), socket, stall_timeout).await?;
         Ok(Self {
             address,
             is_digest,
@@ -102,6 +105,7 @@ impl Session {
             url,
             target,
             headers,
+            ..
         } = request;
         self.edge.take_if(|edge| edge.sender.is_closed());
         if self.is_digest
@@ -130,7 +134,8 @@ impl Session {
             (self.server_name.clone(), self.address, self.stall_timeout);
         async move {
             let connector = create_edge_connector();
-            Ok(open_connection(&connector, server_name, address, timeout)
+            let socket = connect_socket(address, timeout).await?;
+            Ok(open_connection(&connector, server_name, socket, timeout)
                 .await?
                 .0)
         }
@@ -201,18 +206,21 @@ impl Session {
     }
 }
 
+pub(crate) async fn connect_socket(
+    address: SocketAddr,
+    stall_timeout: Duration,
+) -> Result<TcpStream, Error> {
+    (StallTimer::new(stall_timeout).run_operation(TcpStream::connect(address))).await
+}
+
 /// Also returns whether the server selected [`MANIFEST_ALPN`].
 async fn open_connection(
     connector: &TlsConnector,
     server_name: ServerName<'static>,
-    address: SocketAddr,
+    socket: TcpStream,
     stall_timeout: Duration,
 ) -> Result<(Connection, bool), Error> {
-    let timer = StallTimer {
-        duration: stall_timeout,
-        arrivals: watch::Sender::new(()),
-    };
-    let socket = timer.run_operation(TcpStream::connect(address)).await?;
+    let timer = StallTimer::new(stall_timeout);
     socket.set_nodelay(true).map_err(Error::from_transport)?;
     let (input, output) = socket.into_split();
     let socket = tokio::io::join(ReceiveBuffer::new(input), output);
@@ -303,6 +311,11 @@ struct StallTimer {
 }
 
 impl StallTimer {
+    fn new(duration: Duration) -> Self {
+        let arrivals = watch::Sender::new(());
+        Self { duration, arrivals }
+    }
+
     async fn run_operation<T, E: Into<anyhow::Error>>(
         &self,
         operation: impl Future<Output = Result<T, E>>,

@@ -76,6 +76,6 @@ pub use rustls::Side;
 pub use size::deserialize_size;
 pub use supervision::{retain_blocking_threads, spawn_supervised};
 pub use task_queue::TaskQueue;
-pub use tcp_option::{get_min_round_trip, get_unacknowledged_length, set_tcp_option};
+pub use tcp_option::{get_min_round_trip, get_tcp_info, get_unacknowledged_length, set_tcp_option};
 pub use tick::{get_next_tick, wait_for_offset_tick, wait_for_tick};
 pub use wake_event::{WakeBatch, WakeEvent};

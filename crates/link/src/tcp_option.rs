@@ -39,7 +39,7 @@ pub fn get_min_round_trip(socket: impl AsFd) -> io::Result<Duration> {
 }
 
 #[allow(unsafe_code)]
-pub(crate) fn get_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {
+pub fn get_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {
     let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
     let (descriptor, pointer) = (socket.as_fd().as_raw_fd(), info.as_mut_ptr().cast());
     let mut size = size_of_val(&info) as libc::socklen_t;

@@ -40,7 +40,7 @@ def start_other_server(directory):
     return server.server_port
 
 
-@pytest.mark.bug("B714", xfail=True)
+@pytest.mark.bug("B714")
 def test_get_takes_redirect_for_tampering(cluster):
     port, edge = start_other_server(cluster.directory), cluster.edges[0]
     apply_settings(cluster, f'[[location]]\nprefix = "/old"\nredirect = "https://{OTHER_ADDRESS}:{port}/archive"\n')

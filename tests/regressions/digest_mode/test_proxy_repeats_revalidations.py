@@ -19,7 +19,7 @@ FILE_SIZE, PIPELINE_DEPTH, REQUEST_COUNT, BYTES_PER_SECOND = 30_000, 32, 400, 1_
 REQUEST = b"GET /package HTTP/1.1\r\nHost: localhost\r\n\r\n"
 
 
-@pytest.mark.bug("B1321", xfail=True)
+@pytest.mark.bug("B1321")
 def test_proxy_repeats_revalidations(deployed_cluster):
     cluster, content = deployed_cluster, create_content(1, FILE_SIZE)
     cluster.publish_files({"package": content})

@@ -3,6 +3,7 @@
 The proxy runs up to 2,048 sessions but keeps only 64 idle ones. With 24 runs of apt at the documented depth of 32, it closes
 sessions whenever responses arrive together, and opens new ones for the next requests. The packages have 22 kB and are cached.
 The control runs two at a time, which need at most 64 sessions.
+With `--share`, the case checks the share, which one revalidation for each file keeps above 5% without any handshake.
 """
 
 import os
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from regressions.support.case import IS_CONTROL, require_condition
+from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import create_content, get_spare_port, write_files
 from regressions.support.programs import create_repository, start_splitkey_proxy
 from regressions.support.tcp_proxies import start_delay_proxy
@@ -42,7 +43,8 @@ def download_packages(cluster, url):
     shutil.rmtree(directory)
 
 
-@pytest.mark.bug("B633", xfail=True)
+@pytest.mark.bug("B633")
+@pytest.mark.bug("B1383", "--share", xfail=True)
 def test_shared_proxy_discards_sessions(cluster):
     contents = [create_content(index, PACKAGE_SIZE) for index in range(PACKAGE_COUNT)]
     cluster.publish_files(create_repository("debian", contents))
@@ -62,4 +64,8 @@ def test_shared_proxy_discards_sessions(cluster):
     share = byte_count / (download_count * PACKAGE_SIZE)
     message = f"origin share {share:.1%}, with {handshake_count:.0f} handshakes for {download_count} downloads"
     print(message)
-    assert share < 0.05, message
+    if "--share" in ARGUMENTS:
+        assert share < 0.05, message
+    else:
+        # Each of a pipeline's 32 requests can have one session for its body and one for its revalidation.
+        assert handshake_count <= PARALLEL_RUN_COUNT * 32 * 2, message

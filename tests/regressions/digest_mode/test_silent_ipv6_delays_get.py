@@ -19,7 +19,7 @@ IPV6_ADDRESSES = [f"fd00::{index}" for index in range(1, 5)]
 RUN_COUNT, MAX_SECONDS = 10, 6
 
 
-@pytest.mark.bug("H647", xfail=True)
+@pytest.mark.bug("H647")
 def test_silent_ipv6_delays_get(deployed_cluster):
     cluster, port = deployed_cluster, deployed_cluster.edges[0]["port"]
     for address in IPV6_ADDRESSES:

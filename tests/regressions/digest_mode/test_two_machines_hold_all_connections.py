@@ -20,7 +20,7 @@ def has_response(connection, timeout):
     return bool(select.select([connection], [], [], timeout)[0])
 
 
-@pytest.mark.bug("H200", xfail=True)
+@pytest.mark.bug("H200")
 def test_two_machines_hold_all_connections(deployed_cluster):
     deployed_cluster.publish_files({"image": create_content(2, 32 * MIB)})
     port = start_proxy(deployed_cluster, "max_connections = 4")

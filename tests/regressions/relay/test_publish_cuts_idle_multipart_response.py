@@ -5,6 +5,7 @@ The first range fits into the buffers, so the edge sees an idle connection and c
 expired for a new connection, and the resumption finds another version.
 Expected: both ranges. Got: a reset after the first. --control publishes nothing; --split connects to the edge.
 With --restart (AVL-1), a restart in place closes the idle connection, and the token's 60 s are enough.
+With --late-restart, there are three ranges, and the restart comes when the token has expired and one is not yet requested.
 """
 
 import contextlib
@@ -17,13 +18,14 @@ from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content
 from regressions.support.programs import start_splitkey_proxy
 
-IS_RESTART = "--restart" in ARGUMENTS
-BYTES_PER_SECOND, SLOW_DURATION_SECONDS = 8000, 70 if IS_RESTART else 140
+IS_RESTART, IS_LATE_RESTART = "--restart" in ARGUMENTS, "--late-restart" in ARGUMENTS
+BYTES_PER_SECOND, SLOW_DURATION_SECONDS = 8000, 70 if IS_RESTART or IS_LATE_RESTART else 140
 
 
-@pytest.mark.bug("H135", xfail=True, strict=False)
+@pytest.mark.bug("H135")
+@pytest.mark.bug("H1382", "--late-restart", xfail=True, strict=False)
 def test_publish_cuts_idle_multipart_response():
-    RANGES = [(0, 2 * MIB), (4 * MIB, 5 * MIB)]
+    RANGES = [(0, 2 * MIB), (4 * MIB, 5 * MIB)] + [(3 * MIB, 3 * MIB + 1000)] * IS_LATE_RESTART
 
     with Cluster() as cluster:
         content = create_content(1, 6 * MIB)
@@ -48,6 +50,10 @@ def test_publish_cuts_idle_multipart_response():
             for _ in range(SLOW_DURATION_SECONDS):
                 received += response.read(BYTES_PER_SECOND)
                 time.sleep(1)
+            if IS_LATE_RESTART:
+                result = cluster.restart_node(edge)
+                require_condition(result.returncode == 0, result.output)
+                time.sleep(5)
             while chunk := response.read1(MIB):
                 received += chunk
     range_count = sum(content[start:end] in received for start, end in RANGES)

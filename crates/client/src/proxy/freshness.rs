@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use http::{HeaderValue, Method, header};
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::pipeline::{MAX_PIPELINE_DEPTH, join_task};
@@ -52,10 +52,12 @@ pub(super) struct Validators {
 impl Validators {
     /// Returns `None` unless `response` is successful and has an entity tag.
     pub fn from_response<Body>(response: &http::Response<Body>) -> Option<Self> {
-        let headers = response.headers();
+        Self::from_headers(response.headers()).filter(|_| response.status().is_success())
+    }
+
+    fn from_headers(headers: &HeaderMap) -> Option<Self> {
         Some(Self {
-            etag: (headers.get(header::ETAG).cloned())
-                .filter(|_| response.status().is_success())?,
+            etag: headers.get(header::ETAG)?.clone(),
             last_modified: headers.get(header::LAST_MODIFIED).cloned(),
         })
     }
@@ -65,7 +67,10 @@ impl Validators {
 type Revalidation = EarlyRequest<Option<Validators>>;
 
 struct WaitingResponse {
+    /// The `HEAD` request of a revalidation.
     request: SiteRequest,
+    /// Whether its `If-None-Match` is the tag of this response.
+    has_own_tag: bool,
     revalidation: Option<Revalidation>,
 }
 
@@ -74,15 +79,25 @@ struct WaitingResponse {
 pub(super) struct WaitingResponses {
     /// By index in the pipeline.
     responses: BTreeMap<usize, WaitingResponse>,
-    /// The index at which the last batch of revalidations began.
-    batch_index: Option<usize>,
+    /// The index at which the last batch of revalidations began, and when its first answer arrived.
+    pub last_batch: Option<(usize, Instant)>,
 }
 
 impl WaitingResponses {
-    pub fn add_response(&mut self, index: usize, request: SiteRequest) {
+    pub fn add_response(&mut self, index: usize, mut request: SiteRequest, validators: Validators) {
+        request.method = Method::HEAD;
+        // A 304 costs an origin a third less. The client's own conditions can change the validators.
+        let has_own_tag = !(request.headers.keys())
+            .any(|name| name == header::RANGE || name.as_str().starts_with("if-"));
+        if has_own_tag {
+            request
+                .headers
+                .insert(header::IF_NONE_MATCH, validators.etag);
+        }
         let revalidation = None;
         let response = WaitingResponse {
             request,
+            has_own_tag,
             revalidation,
         };
         self.responses.insert(index, response);
@@ -97,27 +112,30 @@ impl WaitingResponses {
         self.responses.get_mut(&index)?.revalidation.take()
     }
 
-    /// Revalidates the response at `index`, and with it later ones: in all, twice as many as were sent
-    /// since the last batch. So at most half of the requests are wasted on a slow link.
+    /// Revalidates the response at `index`, and with it later ones: in all, as many as were sent since
+    /// the last batch, or twice as many if its answers would still be current.
     pub fn start_batch(&mut self, index: usize, client: &Client) -> Option<Revalidation> {
         self.responses.get(&index)?;
-        let count = (self.batch_index.replace(index))
-            .map_or(MAX_PIPELINE_DEPTH, |previous| 2 * (index - previous));
+        let count = (self.last_batch).map_or(MAX_PIPELINE_DEPTH, |(previous, answer_time)| {
+            let factor = 1 + usize::from(answer_time.elapsed() < MAX_ANSWER_AGE);
+            factor * (index - previous)
+        });
         for (_, response) in self.responses.range_mut(index..).take(count) {
-            response.revalidation = Some(start_revalidation(client, &response.request));
+            response.revalidation = Some(start_revalidation(client, response));
         }
         self.take_revalidation(index)
     }
 }
 
-fn start_revalidation(client: &Client, request: &SiteRequest) -> Revalidation {
-    let client = client.clone();
-    let request = SiteRequest {
-        method: Method::HEAD,
-        ..request.clone()
-    };
+fn start_revalidation(client: &Client, waiting: &WaitingResponse) -> Revalidation {
+    let (client, request, has_own_tag) =
+        (client.clone(), waiting.request.clone(), waiting.has_own_tag);
     EarlyRequest::start(async move {
-        Validators::from_response(&client.send_site_request(request).await.ok()?)
+        let response = client.send_site_request(request).await.ok()?;
+        match response.status() {
+            StatusCode::NOT_MODIFIED if has_own_tag => Validators::from_headers(response.headers()),
+            _ => Validators::from_response(&response),
+        }
     })
 }
 

@@ -1,18 +1,30 @@
 //! A plain HTTP endpoint that fetches the configured sites in digest mode.
 
+mod activity;
 mod connection_limits;
 mod freshness;
 mod options;
 mod pipeline;
+mod range_read_ahead;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    net::Shutdown,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use axum::{
     body::Body,
     response::{IntoResponse, Response},
     serve::Listener,
 };
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use http::{
     HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Version, header, request::Parts,
     uri::Authority,
@@ -29,11 +41,13 @@ use splitkey_http_clients::{
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Semaphore, mpsc},
+    time::MissedTickBehavior,
 };
 use url::Url;
 
 pub use self::options::ProxyOptions;
 use self::{
+    activity::{ActivityMonitor, RequestState, wait_for_delivery},
     connection_limits::ConnectionLimits,
     pipeline::{MAX_PIPELINE_DEPTH, Pipeline, StartedRequest, read_requests},
 };
@@ -61,7 +75,9 @@ const HEAD_BUFFER_SIZE: usize = 64 << 10;
 const MAX_UNSENT_LENGTH: u32 = 64 << 10;
 /// A connection without a response in progress must send a request head in this time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Frees the connection of a machine that has vanished. One whose reader is only paused stays open.
+/// While connections wait, open ones are considered for eviction this often.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
+/// Detects a vanished machine while the proxy has nothing to send to it.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -83,25 +99,37 @@ pub async fn serve_with_options(
     let mut limits = ConnectionLimits::new(&options);
     let early_start_permits = Arc::new(Semaphore::new(options.max_connections.into()));
     let options = Arc::new(options);
+    let mut tasks = FuturesUnordered::new();
+    let mut eviction_timer = tokio::time::interval(EVICTION_INTERVAL);
+    eviction_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        limits.wait_for_capacity().await;
-        let (socket, address) = Listener::accept(&mut listener).await;
-        if !options.allows_client(address.ip()) {
-            tracing::warn!("refused {address}, which is not in `allowed_networks`");
-            continue;
+        tokio::select! {
+            (socket, address) = Listener::accept(&mut listener), if limits.can_accept() => {
+                if !options.allows_client(address.ip()) {
+                    tracing::warn!("refused {address}, which is not in `allowed_networks`");
+                } else if !limits.add_connection(address.ip(), socket) {
+                    tracing::warn!("refused {address}, which has twice `max_connections` open or waiting");
+                }
+            }
+            Some(id) = tasks.next() => limits.remove_connection(id),
+            _ = eviction_timer.tick(), if limits.has_waiting_connections() => {
+                limits.select_evictions().into_iter().for_each(ActivityMonitor::request_eviction);
+            }
         }
-        let Some(connection) = limits.add_connection(address.ip()) else {
-            tracing::warn!("refused {address}, which has twice `max_connections` open or waiting");
-            continue;
-        };
-        let pipeline = Pipeline::new(client.clone(), early_start_permits.clone());
-        let options = options.clone();
-        let serve = async move { serve_connection(socket, pipeline, &options).await };
-        connection.spawn_with_permits(serve).await;
+        while let Some((id, socket, monitor)) = limits.admit_connection() {
+            let pipeline = Pipeline::new(client.clone(), early_start_permits.clone());
+            let options = options.clone();
+            let task = tokio::spawn(async move {
+                if let Err(error) = serve_connection(socket, pipeline, &options, &monitor).await {
+                    tracing::warn!("reset a connection from {}: {error}", id.address);
+                }
+            });
+            tasks.push(task.map(move |_| id));
+        }
     }
 }
 
-fn configure_socket(socket: SockRef) -> std::io::Result<()> {
+fn configure_socket(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME);
     socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))?;
@@ -111,11 +139,16 @@ fn configure_socket(socket: SockRef) -> std::io::Result<()> {
     socket.set_linger(Some(Duration::ZERO))
 }
 
-async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &ProxyOptions) {
-    if let Err(error) = configure_socket(SockRef::from(&socket)) {
-        return tracing::warn!("cannot set the socket's options: {error}");
-    }
+async fn serve_connection(
+    mut socket: TcpStream,
+    pipeline: Pipeline,
+    options: &ProxyOptions,
+    monitor: &ActivityMonitor,
+) -> io::Result<()> {
+    configure_socket(SockRef::from(&socket))?;
     let (input, output) = socket.split();
+    let socket = input.as_ref();
+    let input = create_reader(socket);
     let (head_writer, head_reader) = tokio::io::duplex(HEAD_BUFFER_SIZE);
     let (sender, started_requests) = mpsc::channel(MAX_PIPELINE_DEPTH);
     let mut started_user_agent = None;
@@ -127,7 +160,11 @@ async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &P
     });
     let started_requests = Mutex::new(started_requests);
     let user_agent = Mutex::new(None);
+    // Each response holds a reference until its body is dropped.
+    let (response_counter, is_used) = (Arc::new(()), AtomicBool::new(false));
     let service = service_fn(|request: http::Request<_>| {
+        is_used.store(true, Ordering::Relaxed);
+        let response_guard = response_counter.clone();
         let started = started_requests.lock().try_recv().ok().flatten();
         let (head, _) = request.into_parts();
         // `read_requests` adds `TE`, except after a request with a body.
@@ -138,25 +175,77 @@ async fn serve_connection(mut socket: TcpStream, pipeline: Pipeline, options: &P
         let request = create_site_request(&head, options, &mut user_agent.lock());
         let response = handle_request(request, started, &pipeline);
         async move {
-            Ok::<_, Infallible>(match has_placeholder_tag {
+            let response = match has_placeholder_tag {
                 true => defer_etag(response.await, has_etag_trailer),
                 false => response.await,
-            })
+            };
+            // Unlike the other adapters, `map_err` keeps the body's length.
+            let hold_guard = move |error| {
+                let _ = &response_guard;
+                error
+            };
+            Ok::<_, Infallible>(response.map(|body| body.map_err(hold_guard)))
         }
     });
-    let stream = TokioIo::new(tokio::io::join(head_reader, output));
-    let serving = http1::Builder::new()
-        .half_close(true)
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(stream, service);
-    let is_failed = tokio::select! {
-        result = serving => result.is_err_and(|error| !error.is_parse() && !error.is_timeout()),
-        Err(_) = reading => true,
+    let get_request_state = || {
+        if Arc::strong_count(&response_counter) > 1 || !started_requests.lock().is_empty() {
+            RequestState::InProgress
+        } else if is_used.load(Ordering::Relaxed) {
+            RequestState::Answered
+        } else {
+            RequestState::Unused
+        }
     };
-    if !is_failed && let Err(error) = SockRef::from(&socket).set_linger(None) {
-        tracing::warn!("cannot clear SO_LINGER: {error}");
+    let stream = TokioIo::new(tokio::io::join(head_reader, output));
+    let mut serving = pin!(
+        http1::Builder::new()
+            .half_close(true)
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(stream, service)
+    );
+    let mut reading = pin!(reading.fuse());
+    loop {
+        tokio::select! {
+            result = &mut serving => match result {
+                Err(error) if !error.is_parse() && !error.is_timeout() => return Ok(()),
+                _ => break,
+            },
+            result = &mut reading => if result.is_err() {
+                return Ok(());
+            },
+            result = monitor.wait_for_eviction(socket, get_request_state) => {
+                result?;
+                serving.as_mut().graceful_shutdown();
+            }
+        }
     }
+    SockRef::from(socket).set_linger(None)?;
+    // This fails only if the connection has ended.
+    let _ = SockRef::from(socket).shutdown(Shutdown::Write);
+    tokio::select! {
+        () = wait_for_delivery(socket) => Ok(()),
+        result = monitor.wait_for_eviction(socket, || RequestState::InProgress) => {
+            SockRef::from(socket).set_linger(Some(Duration::ZERO))?;
+            result
+        }
+    }
+}
+
+/// Reads through a shared reference, so that the socket can be observed meanwhile.
+fn create_reader(socket: &TcpStream) -> impl tokio::io::AsyncRead + Unpin {
+    let chunks = futures::stream::poll_fn(move |context| {
+        loop {
+            std::task::ready!(socket.poll_read_ready(context))?;
+            let mut chunk = bytes::BytesMut::with_capacity(4096);
+            return std::task::Poll::Ready(match socket.try_read_buf(&mut chunk) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+                Ok(0) => None,
+                result => Some(result.map(|_| chunk)),
+            });
+        }
+    });
+    tokio_util::io::StreamReader::new(chunks)
 }
 
 /// Whether this is `curl --etag-compare` without the tag of a complete download.
@@ -251,6 +340,7 @@ fn create_site_request(
         url,
         target: format!("{path}{query}"),
         headers,
+        uses_configured_edges: true,
     };
     Ok((request, path_prefix.into()))
 }

@@ -26,7 +26,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     freshness::{EarlyRequest, Validators, WaitingResponses},
-    needs_etag_trailer,
+    needs_etag_trailer, range_read_ahead,
 };
 use crate::{
     Body, Client, Error,
@@ -103,7 +103,7 @@ impl PipelineSlot {
             });
         }
         let read_time = Instant::now();
-        let (first_chunk, rest) = body.into_stream().boxed().into_future().await;
+        let (first_chunk, rest) = range_read_ahead::create_stream(body).into_future().await;
         if let Some(Ok(chunk)) = &first_chunk {
             self.record_first_chunk(chunk.len() as u64, read_time.elapsed());
             if (chunk.len() as u64) < length {
@@ -251,7 +251,9 @@ impl Pipeline {
             return validators;
         }
         let revalidation = (self.waiting_responses.lock()).start_batch(index, &self.client)?;
-        revalidation.wait_for_answer(Instant::now()).await.0
+        let (validators, _) = revalidation.wait_for_answer(Instant::now()).await;
+        self.waiting_responses.lock().last_batch = Some((index, Instant::now()));
+        validators
     }
 
     async fn send_request(
@@ -264,8 +266,10 @@ impl Pipeline {
         let length = (response.headers().get(header::CONTENT_LENGTH))
             .and_then(|value| value.to_str().ok()?.parse().ok())
             .unwrap_or_default();
-        if request.method == Method::GET && Validators::from_response(&response).is_some() {
-            (self.waiting_responses.lock()).add_response(slot.index, request);
+        if request.method == Method::GET
+            && let Some(validators) = Validators::from_response(&response)
+        {
+            (self.waiting_responses.lock()).add_response(slot.index, request, validators);
         }
         Ok(response.map(|body| start_reading(body, length, start_time, slot)))
     }
