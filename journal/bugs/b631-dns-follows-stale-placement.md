@@ -1,7 +1,8 @@
-# B631: DNS can keep an edge's former address (open)
+# B631: DNS can keep an edge's former address
 
 - **Found by:** an independent test (a model).
 - **Symptom:** after `edges set`, DNS named only the dead address while the first origin by name was cut off from the quorum.
 - **Cause:** origins are ranked by the roster's version, which a placement does not advance.
-- **Untried remedy:** rank them by a version that covers placements.
-- **Test:** `scripts/test-regressions B631`, an expected failure.
+- **Fix:** an origin that hears from a leader adds 1 to the version that it gives DNS servers, and so wins the tie. Counting placements would change the replicated state, and the log index cannot be compared with the versions of release 0.5.0. DNS servers of that release gain too.
+- **Cost:** none.
+- **Test:** `scripts/test-regressions B631`.

@@ -135,7 +135,7 @@ pub struct GetBucketReport;
 impl Rpc for GetBucketReport {
     const ROUTE: Route = Route {
         path: "/admin/store/report",
-        roles: &[Role::Origin, Role::Admin],
+        roles: &[Role::Origin, Role::Admin, Role::Publisher],
         limits: Limits::TRUSTED,
     };
     type Request = ();

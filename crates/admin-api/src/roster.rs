@@ -114,7 +114,8 @@ impl Rpc for GetEdgeWeights {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct EdgeWeights {
-    /// Higher at an origin that has applied more changes of edges, drains included.
+    /// Higher at an origin that has applied more changes of edges, drains included. A change of a
+    /// placement does not count, so an origin that hears from a leader adds 1.
     pub version: u64,
     /// Those that differ from the default.
     weights: BTreeMap<String, u16>,

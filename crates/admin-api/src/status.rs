@@ -31,7 +31,7 @@ use crate::{
     report::{EdgeStatistics, GetReport, OriginReport},
     roster::{Roster, UnconnectedEdge, fetch_roster},
     slow_edges::{EdgeCondition, GetEdgeConditions},
-    storage::{ArchiveAge, DiskStatus, GetStorage, StorageReport},
+    storage::{ArchiveAge, DiskStatus, GetStorage, IsStoreFull, StorageReport},
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -217,6 +217,8 @@ pub struct OriginStatus {
     pub recent_requests: Option<RequestCounts>,
     /// Empty if the origin is unreachable.
     pub disks: Vec<DiskStatus>,
+    #[serde(skip)]
+    pub(crate) is_store_full: bool,
     /// Why the blob store is unusable.
     pub disk_fault: Option<String>,
     /// What a read from the blob store's disk takes. `None` where `disks` is empty.
@@ -247,6 +249,12 @@ pub struct EdgeStatus {
     pub region: String,
     /// `up`, `draining` or `down`; `unknown` if no origin has a quorum or any heartbeat.
     pub state: &'static str,
+    /// By `splitkey edges drain`. False without a quorum.
+    #[serde(skip)]
+    pub(crate) is_drained: bool,
+    /// The edge's own count, which includes digest-mode reads. 0 if it is down.
+    #[serde(skip)]
+    pub claimed_connection_count: u64,
     /// The time of the last heartbeat, if the edge is down.
     #[serde(with = "humantime_serde")]
     pub down_since: Option<SystemTime>,
@@ -276,6 +284,17 @@ pub struct EdgeStatus {
     pub total: Deliveries,
 }
 
+impl EdgeStatus {
+    /// Returns whether the edge is out of DNS by the site's drain, and still accepts clients.
+    pub(crate) fn is_only_drained(&self) -> bool {
+        self.is_drained && self.state == "draining" && self.dns_state != Some(DnsState::ProbeFailed)
+    }
+
+    pub fn accepts_clients(&self) -> bool {
+        self.state == "up" || self.is_only_drained()
+    }
+}
+
 /// One origin's replies.
 pub struct Reply {
     pub origin: Endpoint,
@@ -295,6 +314,7 @@ pub struct Reply {
     pub edge_claims: BTreeMap<String, SlowOrigins>,
     /// `None` if the origin is unreachable.
     pub storage: Option<StorageReport>,
+    pub is_store_full: bool,
     /// Like `storage`.
     pub bucket: Option<BucketReport>,
     /// `None` if the origin is unreachable or runs release 0.5.0.
@@ -316,6 +336,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             disk_fault,
             standing,
             storage,
+            is_store_full,
             bucket,
             deletions,
             edge_conditions,
@@ -336,6 +357,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
                 client.invoke(GetClusterStanding, &origin, &())
             ),
             timeout(REPORT_TIMEOUT, client.invoke(GetStorage, &origin, &())),
+            timeout(REPORT_TIMEOUT, client.invoke(IsStoreFull, &origin, &())),
             timeout(REPORT_TIMEOUT, client.invoke(GetBucketReport, &origin, &())),
             timeout(
                 REPORT_TIMEOUT,
@@ -370,6 +392,7 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
             slow_origins: slow_origins.ok().and_then(Result::ok).unwrap_or_default(),
             edge_claims: edge_claims.ok().and_then(Result::ok).unwrap_or_default(),
             storage: storage.ok().and_then(Result::ok),
+            is_store_full: matches!(is_store_full, Ok(Ok(true))),
             bucket: bucket.ok().and_then(Result::ok),
             deletions: deletions.ok().and_then(Result::ok),
             edge_conditions: edge_conditions
@@ -393,13 +416,12 @@ pub async fn collect_status(client: &rpc::Client, origins: &[Endpoint]) -> SiteS
         .map(|member| (member.endpoint.name.clone(), member.endpoint.clone()))
         .collect();
     replies.extend(join_all(unlisted_members.into_values().map(fetch_report)).await);
-    let mut status = merge_replies(&replies, time);
-    status.roster = roster.ok().flatten();
+    let mut status = merge_replies(&replies, roster.ok().flatten(), time);
     status.update_unconnected_edges(BTreeMap::new());
     status
 }
 
-pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
+pub fn merge_replies(replies: &[Reply], roster: Option<Roster>, time: SystemTime) -> SiteStatus {
     let iterate_reports = || replies.iter().flat_map(|reply| &reply.report);
     let catalog = (iterate_reports().flat_map(|report| &report.catalog))
         .max_by_key(|catalog| (catalog.generation, catalog.revoked_edges.len()));
@@ -438,6 +460,8 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
     let mut sources: Vec<_> = (heartbeats.iter())
         .map(|(name, heartbeat)| EdgeSources {
             heartbeat,
+            is_drained: (roster.as_ref().and_then(|roster| roster.get(*name)))
+                .is_some_and(|entry| entry.is_drained),
             statistics: statistics.get(name).map_or(&[], Vec::as_slice),
             evidence: evidence.get(name).unwrap_or(&no_evidence),
             refusals: refusals.get(name).copied().unwrap_or_default(),
@@ -556,7 +580,7 @@ pub fn merge_replies(replies: &[Reply], time: SystemTime) -> SiteStatus {
         regions,
         edges,
         never_connected_edges: Vec::new(),
-        roster: None,
+        roster,
         revoked_edges,
         history: history.sum_origins(),
     };
@@ -619,6 +643,7 @@ fn describe_origin(reply: &Reply, replies: &[Reply], history: &RateHistory) -> O
         catch_up: health.and_then(|health| health.catch_up),
         unrepaired_blobs: health.map(|health| health.unrepaired.count),
         recent_requests: health.map(|health| health.recent_requests.clone()),
+        is_store_full: reply.is_store_full,
         disk_fault: reply.disk_fault.clone(),
         disk_delay_seconds: (reply.storage.as_ref())
             .map(|storage| storage.disk_delay.as_secs_f64()),
@@ -649,6 +674,7 @@ impl From<&CertificateSummary> for CertificateStatus {
 /// All that the origins have reported about one edge.
 struct EdgeSources<'a> {
     heartbeat: &'a fleet::EdgeStatus,
+    is_drained: bool,
     statistics: &'a [&'a EdgeStatistics],
     evidence: &'a EdgeEvidence,
     refusals: EdgeRefusals,
@@ -712,6 +738,12 @@ fn describe_edge(sources: &EdgeSources, time: SystemTime, is_fleet_unknown: bool
     EdgeStatus {
         down_since: (!edge.is_live && !is_fleet_unknown)
             .then(|| time - Duration::from_secs_f64(edge.heartbeat_age_seconds)),
+        is_drained: sources.is_drained,
+        claimed_connection_count: if edge.is_live {
+            edge.load.connection_count
+        } else {
+            0
+        },
         recent_refusals: sources.refusals,
         version: evidence.version.clone(),
         dns_state: match evidence.dns_state {

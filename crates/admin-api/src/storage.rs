@@ -34,6 +34,18 @@ impl Rpc for GetStorage {
     type Reply = StorageReport;
 }
 
+/// Asks whether the origin refuses new files for lack of space. Release 0.5.0 lacks it.
+pub struct IsStoreFull;
+
+impl Rpc for IsStoreFull {
+    const ROUTE: Route = Route {
+        path: "/admin/is-store-full",
+        ..GetHealth::ROUTE
+    };
+    type Request = ();
+    type Reply = bool;
+}
+
 /// The archives are those last applied, so they need no quorum.
 #[derive(Default, Serialize, Deserialize)]
 pub struct StorageReport {

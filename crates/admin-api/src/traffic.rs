@@ -12,7 +12,7 @@ use splitkey_link::{
 
 use crate::{
     format::{ABSENT, format_count, format_rate, format_ratio},
-    heavy_hitters::{HeavyHitters, Usage},
+    heavy_hitters::{HeavyHitters, MAX_KEY_LENGTH, Usage},
     view::{Cell, Row},
 };
 
@@ -134,6 +134,8 @@ pub struct SiteTraffic {
     /// The origins whose responses are missing, or partly so, with the cause.
     incomplete_origins: BTreeMap<String, String>,
     pub counting_origin_count: usize,
+    /// By the name of each origin that counts.
+    covered_periods: BTreeMap<String, Duration>,
 }
 
 /// Asks `origins`, and the members that they name besides.
@@ -185,6 +187,7 @@ impl SiteTraffic {
                     site.summary.merge(&summary);
                     site.covered_period = site.covered_period.max(covered_period);
                     site.counting_origin_count += 1;
+                    site.covered_periods.insert(name.clone(), covered_period);
                     if covered_period >= period {
                         continue;
                     }
@@ -201,7 +204,12 @@ impl SiteTraffic {
             let estimates = self.summary.tables[dimension as usize].list_estimates();
             let rows = estimates.into_iter().take(max_row_count);
             let rows = rows.map(|(key, estimate)| TrafficRow {
-                key: dimension.format_key(key),
+                key: dimension.format_key(key)
+                    + if key.len() < MAX_KEY_LENGTH {
+                        ""
+                    } else {
+                        "…"
+                    },
                 usage: estimate.usage,
                 max_missed_bytes: estimate.max_missed_bytes,
             });
@@ -211,6 +219,10 @@ impl SiteTraffic {
             period_seconds: self.covered_period.as_secs_f64(),
             total: self.summary.total,
             incomplete_origins: self.incomplete_origins.clone(),
+            earliest_origins: (self.covered_periods.iter())
+                .filter(|(_, period)| **period >= self.covered_period.mul_f64(0.9))
+                .map(|(name, _)| name.clone())
+                .collect(),
             by: dimensions.iter().map(create_table).collect(),
         }
     }
@@ -223,6 +235,9 @@ pub struct TrafficReport {
     #[serde(flatten)]
     pub total: Usage,
     pub incomplete_origins: BTreeMap<String, String>,
+    /// Those that have counted for about all of `period_seconds`, which may be less than was requested.
+    #[serde(skip)]
+    earliest_origins: Vec<String>,
     pub by: BTreeMap<Dimension, Vec<TrafficRow>>,
 }
 
@@ -235,7 +250,7 @@ pub struct TrafficRow {
 }
 
 impl TrafficReport {
-    /// Returns the totals, and then a sentence for each incomplete origin.
+    /// Returns the totals, and then a sentence for each cause of incomplete counts.
     pub fn list_notes(&self) -> Vec<String> {
         let totals = format!(
             "{} and {} in the last {} ({}).",
@@ -244,8 +259,14 @@ impl TrafficReport {
             format_period(Duration::from_secs_f64(self.period_seconds)),
             self.format_mean_rate(self.total.bytes),
         );
-        let omissions = (self.incomplete_origins.iter())
-            .map(|(name, cause)| format!("Incomplete for {name}: {cause}."));
+        let mut names_by_cause = BTreeMap::<_, Vec<_>>::new();
+        for (name, cause) in &self.incomplete_origins {
+            if !self.earliest_origins.contains(name) {
+                names_by_cause.entry(cause).or_default().push(&name[..]);
+            }
+        }
+        let omissions = (names_by_cause.into_iter())
+            .map(|(cause, names)| format!("Incomplete for {}: {cause}.", names.join(", ")));
         std::iter::once(totals).chain(omissions).collect()
     }
 
@@ -275,7 +296,7 @@ impl TrafficReport {
 }
 
 fn format_bytes(bytes: u64) -> String {
-    ByteSize(bytes).display().si().to_string()
+    ByteSize(bytes).to_string()
 }
 
 fn format_period(period: Duration) -> String {
@@ -328,10 +349,22 @@ mod tests {
         assert_eq!(
             report.list_notes(),
             [
-                "2 responses and 4.0 kB in the last 60 s (0.5 kbps).",
+                "2 responses and 3.9 KiB in the last 60 s (0.5 kbps).",
                 "Incomplete for b: it started 5 s ago.",
                 "Incomplete for c: no reply."
             ]
+        );
+        let replies = [
+            ("a", Ok(create_reply("192.0.2.7", 3000, 60))),
+            ("b", Ok(create_reply("192.0.2.7", 1000, 58))),
+            ("c", Err("no reply".into())),
+            ("d", Err("no reply".into())),
+        ];
+        let replies = replies.map(|(name, reply)| (name.to_owned(), reply));
+        let new_site = SiteTraffic::from_replies(replies.into(), Duration::from_hours(1));
+        assert_eq!(
+            new_site.create_report(&[], 10).list_notes()[1..],
+            ["Incomplete for c, d: no reply."]
         );
         let list_keys = |dimension| {
             let rows = report.list_rows(dimension);

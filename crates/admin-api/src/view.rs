@@ -352,6 +352,7 @@ impl EdgeStatus {
                         ),
                         true,
                     ),
+                    None if self.is_only_drained() => create_cell("drained"),
                     None => create_cell(self.state),
                 },
             ),

@@ -23,3 +23,5 @@ mod saved_pins;
 mod successor;
 mod table_versions;
 mod traffic;
+
+pub use operations::DrainForRemoval;

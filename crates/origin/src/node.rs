@@ -55,6 +55,7 @@ pub struct OriginNode {
     /// A successor that could not be given the pins must delete no blob while this process runs.
     has_transferred_pins: AtomicBool,
     drain_signal: CancellationToken,
+    restart_deadline: restart_intent::RestartDeadline,
 }
 
 fn open_files<'a>(
@@ -241,6 +242,7 @@ impl OriginNode {
             catalog.clone(),
         );
         let drain_signal = CancellationToken::new();
+        let restart_deadline = restart_intent::RestartDeadline::default();
         let has_caught_up = Arc::<AtomicBool>::default();
         let admin_routes = operations::create_routes(catalog.clone(), replicator.clone()).merge(
             splitkey_replication::create_routes(replicator.clone(), prefetch),
@@ -270,10 +272,14 @@ impl OriginNode {
         .merge(restart_intent::create_routes(
             catalog.clone(),
             drain_signal.clone(),
+            restart_deadline.clone(),
         ))
         .merge(reporter.start()?)
         .merge(operations::start_storage_reports(
-            config, &catalog, disk_delay,
+            config,
+            &catalog,
+            store.clone(),
+            disk_delay,
         )?)
         .merge(access_log.statistics.start(&catalog))
         .merge(admission.accept_predecessors(name.clone()))
@@ -284,7 +290,9 @@ impl OriginNode {
         ))
         .merge(operations::create_renewal_routes(config, catalog.clone())?)
         .merge(operations::require_revocation_list(
-            admin_routes.merge(traffic::create_admin_routes(&catalog, &replicator)),
+            (admin_routes.merge(traffic::create_admin_routes(&catalog, &replicator))).merge(
+                operations::create_removal_routes(name.clone(), &catalog, relay.clone()),
+            ),
             &[Role::Admin, Role::Publisher],
             catalog.clone(),
             has_caught_up.clone(),
@@ -335,6 +343,7 @@ impl OriginNode {
             usage_exchange,
             has_transferred_pins: AtomicBool::new(false),
             drain_signal,
+            restart_deadline,
         })
     }
 
@@ -376,6 +385,17 @@ impl OriginNode {
 
     pub fn check_successor_certificates(&self, config: &OriginConfig) -> anyhow::Result<()> {
         (self.certificates.check_replacement(&config.tls)).context("key `tls.certificates`")
+    }
+
+    /// See [`Replicator::check_store_replacement`].
+    pub async fn check_successor_store(&self, config: &OriginConfig) -> anyhow::Result<()> {
+        (self.replicator.check_store_replacement(&config.store).await)
+            .context("restart refused: the running process reads the site's bucket, but the new `store` table does not")
+    }
+
+    /// Lets the other origins restart.
+    pub fn withdraw_restart_intent(&self) {
+        *self.restart_deadline.lock() = None;
     }
 
     pub fn reopen_access_log(&self) -> anyhow::Result<()> {

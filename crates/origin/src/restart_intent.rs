@@ -45,8 +45,14 @@ impl Rpc for CheckVoter {
     type Reply = Result<(), String>;
 }
 
-pub(crate) fn create_routes(catalog: Catalog, drain_signal: CancellationToken) -> Routes {
-    let deadline = Arc::new(Mutex::new(None));
+/// The end of the announced restart.
+pub(crate) type RestartDeadline = Arc<Mutex<Option<Instant>>>;
+
+pub(crate) fn create_routes(
+    catalog: Catalog,
+    drain_signal: CancellationToken,
+    deadline: RestartDeadline,
+) -> Routes {
     let routes = Routes::default().add_rpc(CheckVoter, async move |_, ()| {
         let result = catalog.check_log_writable().await;
         Ok(match drain_signal.is_cancelled() {

@@ -507,7 +507,7 @@ impl Publication<'_> {
             if let Some(timeout) = self.request.prefetch_timeout.take() {
                 let report = session.call(Prefetch { id, timeout }).await?;
                 print_diagnostic!(
-                    "prefetched {} of {} segments, counted once per region",
+                    "prefetched {} of {} segments, counted once per region; a cache that is too small keeps only a part",
                     report.cached_segment_count,
                     report.requested_segment_count
                 );

@@ -10,7 +10,8 @@ use anyhow::Context;
 use serde::Deserialize;
 use splitkey_catalog::admin::{cancel_request, create_request_id};
 use splitkey_link::{
-    CredentialFiles, Credentials, Endpoint, ExpectedCluster, cluster_follower::RecordPaths, rpc,
+    CredentialFiles, Credentials, Endpoint, ExpectedCluster, Role, cluster_follower::RecordPaths,
+    rpc,
 };
 use splitkey_publisher::{PublishError, Session};
 
@@ -176,13 +177,27 @@ impl Admin {
     /// Creates the ID of a change. If it is submitted after another change of the same subject, it
     /// fails, so it may depend on what is read in between.
     pub(crate) async fn begin_change(&self) -> anyhow::Result<PendingChange> {
+        // The origins refuse a publisher, so it does not retry.
+        let is_publisher = self.credentials.identity().role == Role::Publisher;
+        let timeout = if is_publisher {
+            Duration::ZERO
+        } else {
+            DEFAULT_TIMEOUT
+        };
         let (id, session) = tokio::join!(
-            create_request_id(&self.rpc, &self.origins, DEFAULT_TIMEOUT),
+            create_request_id(&self.rpc, &self.origins, timeout),
             self.open_session()
         );
-        let id = id.map_err(|error| PublishError::Unavailable {
-            timeout: DEFAULT_TIMEOUT,
-            failures: format!("\n  {error:#}"),
+        let id = id.map_err(|error| match is_publisher {
+            true => anyhow::anyhow!(
+                "this command needs an administrator's credential: {}",
+                error.root_cause()
+            ),
+            false => PublishError::Unavailable {
+                timeout,
+                failures: format!("\n  {error:#}"),
+            }
+            .into(),
         })?;
         Ok(PendingChange {
             session,

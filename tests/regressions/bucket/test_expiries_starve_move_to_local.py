@@ -44,7 +44,7 @@ def replace_packages(cluster, stop_event):
 
 
 @pytest.mark.manual
-@pytest.mark.bug("H1340", xfail=True, strict=False)
+@pytest.mark.bug("H1340")
 def test_expiries_starve_move_to_local():
     start_distant_link(ROUND_TRIP)
     with S3Server() as server, DeployedBucketCluster(server, 2, origin_settings=SETTINGS) as cluster:

@@ -17,7 +17,7 @@ def is_bucket_failing(cluster):
     return "cannot read s3://" in cluster.run_command("store status").output
 
 
-@pytest.mark.bug("B640", xfail=True)
+@pytest.mark.bug("B640")
 def test_reload_ignores_bucket_key():
     with S3Server() as server, BucketCluster(server, origin_count=1) as cluster:
         origin, secret_path = cluster.origins[0], cluster.directory / "bucket.key"

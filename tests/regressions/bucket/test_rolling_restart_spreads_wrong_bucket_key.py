@@ -21,7 +21,7 @@ def list_bucket_failures(cluster):
     ]
 
 
-@pytest.mark.bug("H653", xfail=True)
+@pytest.mark.bug("H653")
 def test_rolling_restart_spreads_wrong_bucket_key():
     files = {f"package-{index}": create_content(index, 300_000) for index in range(20)}
     with S3Server() as server, BucketCluster(server, origin_settings=("concentrate_load=true",)) as cluster:

@@ -24,7 +24,7 @@ from regressions.support.waiting import wait_until
 PACKAGE_COUNT = 150
 
 
-@pytest.mark.bug("H637", xfail=True)
+@pytest.mark.bug("H637")
 def test_origins_remove_fails_running_clients():
     with FleetCluster(4, 1) as cluster:
         delay_origin_links(cluster, cluster.edges, get_spare_port(cluster, 0), 0.025)

@@ -9,7 +9,7 @@ from regressions.support.case import IS_CONTROL
 from regressions.support.commands import enroll_publisher
 
 
-@pytest.mark.bug("B802", xfail=True)
+@pytest.mark.bug("B802")
 def test_publisher_is_told_no_quorum(deployed_cluster):
     config = None if IS_CONTROL else enroll_publisher(deployed_cluster, "job", "/debian")
     result = deployed_cluster.run_command("block", "198.51.100.0/24", config=config)

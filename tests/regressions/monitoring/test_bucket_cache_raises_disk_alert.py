@@ -16,7 +16,7 @@ from regressions.support.commands import get_cluster_status
 from regressions.support.disks import use_loop_disks
 
 
-@pytest.mark.bug("B641", xfail=True)
+@pytest.mark.bug("B641")
 def test_bucket_cache_raises_disk_alert():
     settings = ("tagging.memory_cache_size=32MiB", f"store.cache_size={'64MiB' if IS_CONTROL else '100GiB'}")
     with (

@@ -6,7 +6,7 @@ from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.consensus import ConsensusCluster
 
 
-@pytest.mark.bug("B704", xfail=True)
+@pytest.mark.bug("B704")
 def test_refused_restart_blocks_other_restarts():
     with ConsensusCluster(origin_count=3, origin_settings=["concentrate_load=true"]) as cluster:
         first_origin, second_origin, _ = cluster.origins

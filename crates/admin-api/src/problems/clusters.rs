@@ -29,7 +29,7 @@ pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
         }
     }
     let is_outage = (status.edges.iter())
-        .all(|edge| edge.state != "up" || refusing_nodes.contains_key(&edge.name));
+        .all(|edge| !edge.accepts_clients() || refusing_nodes.contains_key(&edge.name));
     problems.extend(refusing_nodes.into_values().map(|node| {
         let message = format!(
             "follows {}, and refuses {identity}: {}",

@@ -22,6 +22,9 @@ const MIN_REFUSAL_RATIO: f64 = 0.01;
 const OUTAGE_REFUSAL_RATIO: f64 = 0.9;
 const OUTAGE_REFUSAL_COUNT: u64 = 20;
 
+const LOW_SPACE_ACTION: &str = "Enlarge the disk, or remove files and lower `publishing.retained_generations` and \
+    `publishing.minimum_retention`. A removed file keeps its space while a retained generation has it.";
+
 /// Returns whether so many attempts were refused that clients cannot download.
 fn is_outage(refused_count: u64, attempt_count: u64) -> bool {
     refused_count >= OUTAGE_REFUSAL_COUNT
@@ -119,6 +122,7 @@ pub enum ProblemKind {
     Refusals,
     PublishingBlocked,
     OtherCluster,
+    OnlyDrainedEdges,
     NoRedundancy,
     OriginFailed,
     RegionDown,
@@ -223,6 +227,11 @@ impl ProblemKind {
                 "Publishes and takedowns fail. The other origins keep serving.",
                 "Start or reconnect one of these origins. If all are stopped, run `splitkey origins declare-stopped`.",
             ),
+            Self::OnlyDrainedEdges => (
+                Warning,
+                "DNS keeps naming drained edges. Stopping them would stop the site.",
+                "Run `splitkey edges undrain`, or start another edge.",
+            ),
             Self::NoRedundancy => (
                 Warning,
                 "One more failure would stop the site.",
@@ -251,7 +260,7 @@ impl ProblemKind {
             Self::LowDiskSpace => (
                 Warning,
                 "Once only `publishing.min_free_space` is left, this origin stores no new file. Publishes fail if a majority cannot.",
-                "Enlarge the disk, withdraw content, or shorten the retention.",
+                LOW_SPACE_ACTION,
             ),
             Self::LowCacheSpace => (
                 Warning,
@@ -265,7 +274,7 @@ impl ProblemKind {
             ),
             Self::MissingBlobs => (
                 Warning,
-                "These files have one copy less, and this origin answers 503 for them.",
+                "These files have one copy less. This origin serves them from the other origins' copies.",
                 "Check the origin's free disk space and its log.",
             ),
             Self::SlowMember => (

@@ -1,19 +1,20 @@
 //! Problems of the whole site.
 
 use super::{
-    MIN_REFUSAL_RATIO, OUTAGE_REFUSAL_RATIO, Problem, ProblemKind, Severity, have_refusals_ended,
-    is_outage,
+    LOW_SPACE_ACTION, MIN_REFUSAL_RATIO, OUTAGE_REFUSAL_RATIO, Problem, ProblemKind, Severity,
+    have_refusals_ended, is_outage,
 };
 use crate::{
     format::{format_count, format_names, format_rate, format_ratio, format_reasons},
     health::RequestCounts,
-    status::{MIN_SIGNIFICANT_RATE, ORIGIN_SHARE_LIMIT, OriginStatus, SiteStatus},
+    status::{EdgeStatus, MIN_SIGNIFICANT_RATE, ORIGIN_SHARE_LIMIT, OriginStatus, SiteStatus},
 };
 
 pub(super) fn list_problems(status: &SiteStatus) -> Vec<Problem> {
     let checks = [
         check_quorum,
         check_origin_redundancy,
+        check_free_space,
         check_edges,
         check_dns,
         check_lost_files,
@@ -90,10 +91,36 @@ fn check_read_groups(status: &SiteStatus) -> impl Iterator<Item = Problem> {
         })
 }
 
+fn check_free_space(status: &SiteStatus) -> Option<Problem> {
+    let full = list_origins(status, |origin| origin.is_store_full);
+    let writable = list_origins(status, |origin| {
+        origin.error.is_none() && !origin.is_store_full
+    });
+    if full.is_empty()
+        || status
+            .cluster
+            .as_ref()?
+            .is_quorum(|name| writable.contains(&name))
+    {
+        return None;
+    }
+    let names = format_names(full.into_iter());
+    let message = format!("no majority can store new files; no space is left on {names}");
+    Some(Problem {
+        impact: "Publishes of new content fail. Downloads are not affected.",
+        action: LOW_SPACE_ACTION,
+        ..create_problem(ProblemKind::PublishingBlocked, message)
+    })
+}
+
 fn check_edges(status: &SiteStatus) -> Option<Problem> {
     let mut up_edges = status.edges.iter().filter(|edge| edge.state == "up");
     match (up_edges.next(), up_edges.next()) {
         _ if status.is_fleet_unknown() => None,
+        (None, _) if status.edges.iter().any(EdgeStatus::is_only_drained) => Some(create_problem(
+            ProblemKind::OnlyDrainedEdges,
+            "only drained edges accept clients",
+        )),
         (None, _) => Some(create_problem(ProblemKind::NoEdge, "no edge is up")),
         (Some(edge), None) if status.edges.len() > 1 => Some(create_problem(
             ProblemKind::NoRedundancy,

@@ -230,14 +230,16 @@ impl Established {
             }
     }
 
-    /// Returns the time from which a replaced process starts no response on this connection.
+    /// Returns the time from which a replaced process, or one that drains without a quorum, starts no
+    /// response on this connection.
     pub(super) fn get_closing_time(&self, context: &Context) -> Option<Instant> {
         let environment = &context.environment;
         // A client that finds its idle connection closed opens another, which is better than a certain 503.
-        let prefers_close = self.repeats_requests
-            || environment.has_last_barrier_failed && self.transport.has_responded();
+        let expects_refusal = environment.has_last_barrier_failed && self.transport.has_responded();
+        let prefers_close = self.repeats_requests || expects_refusal;
         (environment.replacement_time)
             .filter(|_| prefers_close || !environment.has_successor_barriers)
+            .or((environment.is_draining && expects_refusal).then_some(context.now))
     }
 
     fn release_cold_permit(&mut self, now: Instant) {

@@ -24,6 +24,7 @@ const RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) fn create_routes(catalog: Catalog) -> Routes {
     let (roster_catalog, state) = (catalog.clone(), catalog.subscribe());
+    let views = catalog.subscribe_cluster();
     Routes::default()
         .add_rpc_with_id(ChangeEdge, async move |author, id, (edge, change)| {
             let subject = change.format_subject(&edge);
@@ -37,7 +38,9 @@ pub(super) fn create_routes(catalog: Catalog) -> Routes {
             Ok(describe_roster(&state))
         })
         .add_rpc(GetEdgeWeights, async move |_, ()| {
-            Ok(EdgeWeights::new(state.borrow().get_edge_roster()))
+            let mut weights = EdgeWeights::new(state.borrow().get_edge_roster());
+            weights.version += u64::from(views.borrow().leader.is_some());
+            Ok(weights)
         })
 }
 

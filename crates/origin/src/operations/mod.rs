@@ -3,6 +3,7 @@
 mod archive;
 mod chart;
 mod page;
+mod removal;
 mod renewal;
 mod report;
 mod requests;
@@ -19,9 +20,11 @@ use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
 use splitkey_link::rpc::{Rejection, RequestId, Routes};
 use splitkey_replication::Replicator;
 
+pub use self::removal::DrainForRemoval;
 pub(crate) use self::{
     archive::Archive,
     page::create_page_router,
+    removal::create_removal_routes,
     renewal::create_renewal_routes,
     report::Reporter,
     revocation::{Revocations, check_revocation, require_revocation_list},

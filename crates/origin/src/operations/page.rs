@@ -242,7 +242,7 @@ fn render_traffic(traffic: &TrafficReport) -> Markup {
     html! {
         section #traffic {
             h2 { "Traffic" }
-            @for note in traffic.list_notes() { p { (note) } }
+            @for note in traffic.list_notes() { p { (render_code_spans(&note)) } }
             @for rows in tables.into_iter().filter(|rows| !rows.is_empty()) {
                 (render_table(rows.into_iter()))
             }
@@ -268,6 +268,13 @@ fn render_region(status: &SiteStatus, name: &str) -> Markup {
 /// Returns the edges that satisfy `condition`, the most serious problems first.
 fn sort_edges(status: &SiteStatus, condition: impl Fn(&&EdgeStatus) -> bool) -> Vec<&EdgeStatus> {
     let mut edges = Vec::from_iter(status.edges.iter().filter(condition));
+    // Puts `edge-9` before `edge-10`.
+    edges.sort_by_key(|edge| {
+        let stem = edge
+            .name
+            .trim_end_matches(|character: char| character.is_ascii_digit());
+        (&edge.region, stem, edge.name.len())
+    });
     edges.sort_by_cached_key(|edge| {
         find_edge_problem(edge, status.time)
             .map(|(problem, _)| problem)

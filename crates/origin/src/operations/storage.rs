@@ -2,6 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
 };
@@ -11,7 +13,7 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use prometheus::{register_int_gauge, register_int_gauge_vec};
 use splitkey_admin_api::storage::{
-    DiskStatus, GetStorage, StorageReport, format_cache_disk_name, list_archive_ages,
+    DiskStatus, GetStorage, IsStoreFull, StorageReport, format_cache_disk_name, list_archive_ages,
 };
 use splitkey_catalog::Catalog;
 use splitkey_link::{
@@ -19,6 +21,7 @@ use splitkey_link::{
     rpc::Routes,
 };
 use splitkey_replication::compute_reserve;
+use splitkey_store::BlobStore;
 
 use crate::{
     cluster_guard::require_expected_cluster, config::OriginConfig, relay::DiskDelaySampler,
@@ -38,9 +41,18 @@ struct Announcement {
     disks: Vec<Option<DiskSpace>>,
 }
 
+struct Disk {
+    kind: &'static str,
+    directory: PathBuf,
+    device: u64,
+    sampler: DiskSpaceSampler,
+}
+
 struct Storage {
     catalog: Catalog,
-    samplers: Vec<(&'static str, DiskSpaceSampler)>,
+    store: BlobStore,
+    /// Those of `blobs` and `catalog`.
+    disks: [Disk; 2],
     disk_delay: DiskDelaySampler,
     min_free_space: ByteSize,
     announcements: Mutex<BTreeMap<Arc<str>, Announcement>>,
@@ -50,22 +62,32 @@ struct Storage {
 pub fn start_storage_reports(
     config: &OriginConfig,
     catalog: &Catalog,
+    store: BlobStore,
     disk_delay: DiskDelaySampler,
 ) -> anyhow::Result<Routes> {
     let start_sampler = |kind| {
-        DiskSpaceSampler::start(kind, config.data_directory.join(kind))
-            .map(|sampler| (kind, sampler))
+        let directory = config.data_directory.join(kind);
+        anyhow::Ok(Disk {
+            kind,
+            device: directory.metadata()?.dev(),
+            sampler: DiskSpaceSampler::start(kind, directory.clone())?,
+            directory,
+        })
     };
     let storage = Arc::new(Storage {
         catalog: catalog.clone(),
-        samplers: vec![start_sampler("blobs")?, start_sampler("catalog")?],
+        store,
+        disks: [start_sampler("blobs")?, start_sampler("catalog")?],
         disk_delay,
         min_free_space: config.publishing.min_free_space,
         announcements: Mutex::default(),
     });
     storage.clone().start_exporting()?;
-    let edge_storage = storage.clone();
+    let (edge_storage, blob_storage) = (storage.clone(), storage.clone());
     let routes = Routes::default()
+        .add_rpc(IsStoreFull, async move |_, ()| {
+            Ok(blob_storage.is_store_full())
+        })
         .add_rpc(GetStorage, async move |_, ()| Ok(storage.create_report()))
         .add_rpc(AnnounceDiskSpace, async move |edge, disks: Vec<_>| {
             if disks.len() > MAX_EDGE_DISK_COUNT {
@@ -83,11 +105,34 @@ pub fn start_storage_reports(
 }
 
 impl Storage {
+    /// Returns what the bucket's cache uses of `disk`, and would give up for other files.
+    fn get_reclaimable_size(&self, disk: &Disk) -> u64 {
+        let cache = (self.store.get_remote_reader()).and_then(|reader| reader.get_disk_cache());
+        cache.map_or(0, |cache| cache.get_used_size_on(disk.device))
+    }
+
+    /// Returns the available bytes at which `disk` takes no more files, times `factor`.
+    fn compute_threshold(&self, disk: &Disk, size: u64, factor: u64) -> u64 {
+        let reserve = compute_reserve(self.min_free_space, size).0;
+        (factor * reserve).saturating_sub(self.get_reclaimable_size(disk))
+    }
+
+    fn is_store_full(&self) -> bool {
+        let ([disk, _], phase) = (
+            &self.disks,
+            self.catalog.subscribe().borrow().get_store_phase(),
+        );
+        !phase.writes_to_bucket()
+            && disk.sampler.get_space().is_some_and(|space| {
+                space.available_bytes <= self.compute_threshold(disk, space.size_bytes, 1)
+            })
+    }
+
     fn create_report(&self) -> StorageReport {
         // Publishes are refused at the reserve, so the warning comes before that.
-        let get_threshold = |size| 2 * compute_reserve(self.min_free_space, size).0;
-        let disks = self.samplers.iter().map(|(kind, sampler)| {
-            DiskStatus::new(kind.to_string(), sampler.get_space(), get_threshold)
+        let disks = self.disks.iter().map(|disk| {
+            let get_threshold = |size| self.compute_threshold(disk, size, 2);
+            DiskStatus::new(disk.kind.into(), disk.sampler.get_space(), get_threshold)
         });
         let state = self.catalog.subscribe().borrow().clone();
         StorageReport {
@@ -117,6 +162,11 @@ impl Storage {
             "splitkey_origin_low_space_edges",
             "Edges that say that a cache disk has under 1% and under 1 GiB free."
         )?;
+        let reclaimable_sizes = register_int_gauge_vec!(
+            "splitkey_disk_reclaimable_bytes",
+            "What the bucket's cache uses of the directory's file system.",
+            &["kind", "directory"]
+        )?;
         let archive_count = register_int_gauge!(
             "splitkey_origin_archives",
             "Archives, including those without series of their own."
@@ -136,6 +186,11 @@ impl Storage {
         splitkey_link::spawn_supervised(async move {
             let mut exported_prefixes = BTreeSet::<String>::new();
             loop {
+                for disk in &self.disks {
+                    let labels = [disk.kind, &disk.directory.to_string_lossy()];
+                    (reclaimable_sizes.with_label_values(&labels))
+                        .set(self.get_reclaimable_size(disk) as i64);
+                }
                 let mut report = self.create_report();
                 let edges = report.edge_disks.values();
                 let low_edges = edges.filter(|disks| disks.iter().any(|disk| disk.is_low));

@@ -8,12 +8,15 @@ use splitkey_bucket::{Bucket, MetadataKey};
 use splitkey_catalog::{CatalogState, state::StorePhase};
 use splitkey_link::{ClusterIdentity, wait_for_tick};
 
+use super::StoreConfig;
 use crate::Replicator;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A marker that has failed for this time is reported although objects can be read.
 const REPORT_DELAY: Duration = Duration::from_secs(5);
+/// The first read of a new client also has to connect.
+const REPLACEMENT_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -86,7 +89,11 @@ fn get_site_identity(state: &CatalogState) -> Option<&ClusterIdentity> {
 impl Replicator {
     /// Fails with [`MissingMarker`] if the bucket has nothing of the site.
     async fn read_marker_content(&self, marker: u64) -> anyhow::Result<MarkerContent> {
-        let bucket = self.0.bucket.get_bucket()?;
+        self.read_marker_in(self.0.bucket.get_bucket()?, marker)
+            .await
+    }
+
+    async fn read_marker_in(&self, bucket: &Bucket, marker: u64) -> anyhow::Result<MarkerContent> {
         let (epoch, owner) = tokio::try_join!(
             read_numbers(bucket, MetadataKey::Marker(marker)),
             read_numbers(bucket, MetadataKey::Owner(marker))
@@ -105,6 +112,30 @@ impl Replicator {
     /// Fails unless this origin reaches the bucket with `marker`, or a copy of it.
     pub(super) async fn read_marker(&self, marker: u64) -> anyhow::Result<()> {
         self.read_marker_content(marker).await.map(drop)
+    }
+
+    /// Fails if this process reads the site's bucket, and one with `config` could not.
+    pub async fn check_store_replacement(&self, config: &StoreConfig) -> anyhow::Result<()> {
+        let state = self.get_applied_state();
+        // The new process judges a table that does not open, because its environment may differ.
+        let (true, Ok(marker), Ok(bucket)) = (
+            is_bucket_in_use(&state),
+            get_marker(&state),
+            config.open_bucket(),
+        ) else {
+            return Ok(());
+        };
+        let mut result = Ok(());
+        for _ in 0..REPLACEMENT_ATTEMPT_COUNT {
+            result = match &bucket {
+                Some(bucket) => self.read_marker_in(bucket, marker).await.map(drop),
+                None => Err(anyhow!("it has no `store.url`")),
+            };
+            if result.is_ok() || self.read_marker(marker).await.is_err() {
+                return Ok(());
+            }
+        }
+        result
     }
 
     /// Returns `false` if this origin has no bucket, or one that has nothing of the site.

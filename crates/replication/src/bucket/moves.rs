@@ -14,7 +14,7 @@ use splitkey_admin_api::{
 };
 use splitkey_bucket::{Bucket, MetadataKey};
 use splitkey_catalog::{
-    CatalogState,
+    CatalogState, ClusterView,
     state::{
         BucketCommand, Command, FormatVersion, ObjectId, OrderedCommand, StorePhase, StoredObject,
     },
@@ -462,6 +462,31 @@ impl Replicator {
         Ok(are_all_intact)
     }
 
+    async fn copy_to_origins(&self, view: &ClusterView, blobs: Vec<BlobRef>) -> anyhow::Result<()> {
+        self.recheck_blobs(self.find_missing(blobs.clone()).await)
+            .await;
+        let blobs = Arc::<[_]>::from(blobs);
+        self.store_on_majority(view, blobs.clone()).await?;
+        self.store_on_all(blobs).await;
+        Ok(())
+    }
+
+    /// Like [`Self::copy_to_origins`], but does not fail for blobs that have expired since the pass began.
+    async fn copy_retained_to_origins(
+        &self,
+        view: &ClusterView,
+        mut blobs: Vec<BlobRef>,
+    ) -> anyhow::Result<()> {
+        while let Err(error) = self.copy_to_origins(view, blobs.clone()).await {
+            let (count, state) = (blobs.len(), self.get_applied_state());
+            blobs = (self
+                .run_blocking(move |inner| inner.inventory.select_retained(blobs, &state)))
+            .await?;
+            ensure!(blobs.len() < count, error);
+        }
+        Ok(())
+    }
+
     /// Every commit since the move began has put its own blobs at the target. A blob that is lifted after
     /// this pass has read the state stays unconfirmed until it is at the target too.
     async fn run_move_pass(&self, verified: &mut BTreeSet<ObjectId>) -> anyhow::Result<()> {
@@ -486,25 +511,25 @@ impl Replicator {
             }
             StorePhase::MovingToLocal => {
                 let view = &self.get_cluster_view();
-                let copy = |blobs: Vec<_>| async move {
-                    self.recheck_blobs(self.find_missing(blobs.clone()).await)
-                        .await;
-                    let blobs = Arc::<[_]>::from(blobs);
-                    self.store_on_majority(view, blobs.clone()).await?;
-                    self.store_on_all(blobs).await;
-                    Ok(())
-                };
+                let copy = |blobs| self.copy_retained_to_origins(view, blobs);
                 self.move_blobs(state.clone(), copy).await?;
                 let usage = self.query_cluster_use().await;
                 ensure!(usage.is_complete, "an origin does not answer");
-                let held = Vec::from_iter(usage.held_blobs);
-                let absent = self.find_missing(held).await;
+                // A hold can outlast its response by an hour, so its blob is copied too.
+                let mut held = self.find_missing(Vec::from_iter(usage.held_blobs)).await;
+                let current = self.get_applied_state();
+                held.retain(|blob| current.get_bucket().has_intact_copy(*blob));
                 ensure!(
-                    !absent
+                    !held
                         .iter()
-                        .any(|blob| state.get_bucket().has_intact_copy(*blob)),
-                    "a response still reads a replaced file from the bucket"
+                        .any(|blob| current.get_takedowns().contains(blob)),
+                    "a response still reads a file that is taken down from the bucket"
                 );
+                drop(current);
+                for batch in pack::split_into_packs(&held, |blob| *blob) {
+                    (self.copy_to_origins(view, batch.into()).await)
+                        .context("a response still reads a replaced file from the bucket")?;
+                }
                 // The copies count only for the voters that were asked.
                 let command = wrap_command(create_phase_command(&state, StorePhase::Local, marker));
                 (self

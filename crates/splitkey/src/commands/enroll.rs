@@ -138,7 +138,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     if role == Role::Origin {
         print_outcome!(
-            "If it is new, list it under `origins` in every configuration file, then run `splitkey origins add`."
+            "If it is new, give it the site's certificates and the other origins' `[store]` table, if any. List it \
+             under `origins` in every configuration file, then run `splitkey origins add`."
         );
     }
     Ok(())

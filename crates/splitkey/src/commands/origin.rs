@@ -1,6 +1,9 @@
 //! `splitkey origin`.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -153,6 +156,17 @@ impl Daemon for OriginNode {
         ]
     }
 
+    fn list_startup_files(config: &OriginConfig) -> Vec<(&'static str, &Path)> {
+        let files = [
+            (
+                "store.secret_access_key_file",
+                &config.store.secret_access_key_file,
+            ),
+            ("store.ca_certificate", &config.store.ca_certificate),
+        ];
+        Vec::from_iter((files.into_iter()).filter_map(|(key, path)| Some((key, path.as_deref()?))))
+    }
+
     async fn check_takeover(
         config: &OriginConfig,
         credentials: &Credentials,
@@ -207,6 +221,14 @@ impl Daemon for OriginNode {
         // The quorum without this origin may need one that has moved.
         self.update_addresses(config);
         self.check_successor_certificates(config)
+    }
+
+    async fn probe_successor_config(&self, config: &OriginConfig) -> anyhow::Result<()> {
+        self.check_successor_store(config).await
+    }
+
+    fn withdraw_restart_intent(&self) {
+        self.withdraw_restart_intent();
     }
 
     async fn prepare_hand_over(&self) {

@@ -6,6 +6,7 @@ use splitkey_catalog::{
     admin::{self, ClusterStatus, GroupNames, MemberChange, OriginRole},
 };
 use splitkey_link::{Endpoint, rpc, validate_name};
+use splitkey_origin::DrainForRemoval;
 
 use crate::{
     admin::{Admin, AdminArguments},
@@ -16,6 +17,10 @@ use crate::{
 const START_TIMEOUT: Duration = Duration::from_secs(10);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exceeds the origin's wait for the requests that are on their way.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// Outlasts that wait and the removal. It ends the drain if the command is interrupted.
+const DRAIN_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -121,11 +126,23 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 "{name} is not a member; see `splitkey origins list`"
             );
             let id = Some(admin::create_request_id(&rpc, &origins, QUORUM_TIMEOUT).await?);
+            let drained = find_drainable_origin(&status, &name);
+            let set_drain = async |duration| {
+                // The removal does not depend on an origin that has stopped answering.
+                if let Some(origin) = &drained {
+                    let request = rpc.invoke(DrainForRemoval, origin, &duration);
+                    let _ = tokio::time::timeout(DRAIN_TIMEOUT, request).await;
+                }
+            };
+            set_drain(DRAIN_DURATION).await;
             if accept_data_loss {
                 declare_lost(&rpc, status, id, &name).await;
             }
             let change = MemberChange::RemoveOrigin(name.clone());
-            admin::submit_member_change(&rpc, &origins, id, &change).await?;
+            if let Err(error) = admin::submit_member_change(&rpc, &origins, id, &change).await {
+                set_drain(Duration::ZERO).await;
+                return Err(error);
+            }
             print_outcome!(
                 "Removed {name}. Stop it, and delete it from `origins` in each configuration file."
             );
@@ -139,6 +156,18 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns the origin `name` if it runs, and another member can take its clients.
+fn find_drainable_origin(status: &ClusterStatus, name: &str) -> Option<Endpoint> {
+    let (own, others): (Vec<_>, Vec<_>) = (status.origins.iter())
+        .filter(|origin| origin.disk.is_some() && origin.role != OriginRole::Nonmember)
+        .partition(|origin| origin.name == name);
+    let origin = own.first().filter(|_| !others.is_empty())?;
+    Some(Endpoint {
+        name: origin.name.clone(),
+        address: origin.address.clone(),
+    })
 }
 
 /// Tells every running origin, because any of them may lead during the removal. If the leader has

@@ -12,7 +12,7 @@ use std::{
     backtrace::{Backtrace, BacktraceStatus},
     io::Write,
     net::SocketAddr,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -75,6 +75,11 @@ pub trait Daemon: Sized + Send + Sync + 'static {
             "metrics_address",
             Self::get_common_keys(config).metrics_address,
         )]
+    }
+
+    /// Returns the files that the node reads only at its start, each with the key that names it.
+    fn list_startup_files(_config: &Self::Config) -> Vec<(&'static str, &Path)> {
+        Vec::new()
     }
 
     /// Returns the addresses at which the node itself binds both TCP and UDP.
@@ -141,6 +146,17 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     fn check_successor(&self, _config: &Self::Config) -> anyhow::Result<()> {
         Ok(())
     }
+
+    /// Like [`Self::check_successor`], for checks that need the network. It also precedes a `--take-over`.
+    fn probe_successor_config(
+        &self,
+        _config: &Self::Config,
+    ) -> impl Future<Output = anyhow::Result<()>> {
+        async { Ok(()) }
+    }
+
+    /// Runs after a restart has failed and left this process in service.
+    fn withdraw_restart_intent(&self) {}
 
     /// Runs before [`Self::hand_over`], while the node still has its listeners.
     fn prepare_hand_over(&self) -> impl Future<Output = ()> {

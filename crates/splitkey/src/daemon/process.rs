@@ -1,7 +1,7 @@
 //! A running node: its start, its commands and its end.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -32,6 +32,14 @@ const CREDENTIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const ADDRESS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The contents of [`Daemon::list_startup_files`] by key. An unreadable file has `None`.
+type FileContents = BTreeMap<&'static str, Option<Vec<u8>>>;
+
+fn read_startup_files<D: Daemon>(config: &D::Config) -> FileContents {
+    let files = D::list_startup_files(config).into_iter();
+    FileContents::from_iter(files.map(|(key, path)| (key, std::fs::read(path).ok())))
+}
+
 pub struct Process<D: Daemon> {
     pub node: Arc<D>,
     pub config: D::Config,
@@ -42,6 +50,7 @@ pub struct Process<D: Daemon> {
     predecessors: Mutex<Vec<Arc<ControlStream>>>,
     file: PathBuf,
     initial_table: toml::Table,
+    initial_files: FileContents,
     credentials: Credentials,
 }
 
@@ -89,6 +98,7 @@ impl<D: Daemon> Process<D> {
             let listener = listeners
                 .bind(keys.metrics_address)
                 .context("key `metrics_address`")?;
+            let initial_files = read_startup_files::<D>(&config);
             let node = Arc::new(D::start(&config, &credentials, &listeners)?);
             let drain_signal = CancellationToken::new();
             monitoring::start_server(
@@ -111,6 +121,7 @@ impl<D: Daemon> Process<D> {
                 predecessors: Mutex::new(predecessors),
                 file: file.into(),
                 initial_table,
+                initial_files,
                 credentials,
             };
             anyhow::Ok((process, control))
@@ -231,6 +242,10 @@ impl<D: Daemon> Process<D> {
                 Ok(message) => tracing::info!("{message}"),
                 Err(error) => tracing::error!("restart failed: {error}"),
             }
+            // A successor that has also announced itself loses nothing, because `check_peers` repeats that.
+            if successor.is_none() {
+                self.node.withdraw_restart_intent();
+            }
             if let Some(requester) = requester {
                 requester.send_reply(reply).await;
             }
@@ -300,6 +315,10 @@ impl<D: Daemon> Process<D> {
     ) -> (anyhow::Result<String>, bool) {
         let prepare_sockets = async {
             self.check_successor(successor_name)?;
+            (self
+                .node
+                .probe_successor_config(&self.load_current_config()))
+            .await?;
             let sockets =
                 handover::duplicate_sockets(control, &self.listeners, &self.predecessors.lock())?;
             (self.prepare_hand_over(successor).await)
@@ -446,12 +465,17 @@ impl<D: Daemon> Process<D> {
         self.check_credentials(files)?;
         self.node.reload(&config)?;
         self.credentials.reload(files)?;
+        let changed_files = (read_startup_files::<D>(&config).into_iter())
+            .filter(|(key, content)| self.initial_files.get(key) != Some(content))
+            .map(|(key, _)| key);
         *current_config = config;
 
         let table: toml::Table = load_config(&self.file)?;
         let unapplied_keys: BTreeSet<_> = (table.keys().chain(self.initial_table.keys()))
             .filter(|key| *key != "credentials" && !D::RELOADABLE_KEYS.contains(&key.as_str()))
             .filter(|key| table.get(*key) != self.initial_table.get(*key))
+            .map(String::as_str)
+            .chain(changed_files)
             .collect();
         if unapplied_keys.is_empty() {
             return Ok("reloaded".into());

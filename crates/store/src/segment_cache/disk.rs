@@ -71,6 +71,8 @@ type Index = Cache<Segment, (), DiskSizeWeighter, DefaultHashBuilder, Evictions>
 pub(super) struct CacheDisk {
     pub config: CacheDiskConfig,
     pub remover: Remover,
+    /// The file system of `directory`.
+    pub device: u64,
     directory: File,
     owned: Index,
     copies: Index,
@@ -138,6 +140,7 @@ impl CacheDisk {
         let disk = Arc::new(Self {
             config: config.clone(),
             remover: Remover::start()?,
+            device: config.directory.metadata()?.dev(),
             directory: File::open(&config.directory)?,
             owned: create_index(),
             copies: create_index(),
@@ -227,7 +230,7 @@ impl CacheDisk {
 
     /// Deletes up to `size` bytes if this cache is on `device`, and leaves them free for a while.
     pub fn release_space(&self, device: u64, size: u64) -> io::Result<()> {
-        if self.directory.metadata()?.dev() == device {
+        if self.device == device {
             let capacity = self.get_used_size().saturating_sub(size);
             *self.size_limit.lock() = Some((capacity, Instant::now() + RELEASE_DURATION));
             self.update_index(None, capacity);

@@ -101,6 +101,12 @@ impl SegmentCache {
         Segment::list_overlapping(blob, range).filter(|segment| !self.contains(*segment))
     }
 
+    /// Returns what the cache uses of the file system `device`. Does not block.
+    pub fn get_used_size_on(&self, device: u64) -> u64 {
+        let disks = self.disks.iter().filter(|disk| disk.device == device);
+        disks.map(|disk| disk.get_used_size()).sum()
+    }
+
     pub fn get_usage(&self) -> CacheUsage {
         let failed_disks = self.disks.iter().filter(|disk| disk.has_failed());
         CacheUsage {

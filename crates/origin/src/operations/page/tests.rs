@@ -92,7 +92,7 @@ fn create_endpoint(index: u64) -> Endpoint {
 }
 
 fn create_status(edge_count: u64) -> SiteStatus {
-    merge_replies(&create_replies(edge_count), get_test_time())
+    merge_replies(&create_replies(edge_count), None, get_test_time())
 }
 
 /// The first five origins are voters. With at most 7 edges, the site has no problem.
@@ -146,6 +146,7 @@ fn create_replies(edge_count: u64) -> Vec<Reply> {
             latest_requests: None,
             disk_fault: None,
             edge_claims: Default::default(),
+            is_store_full: false,
             storage: Default::default(),
             standing: Default::default(),
             slow_origins: Default::default(),
@@ -187,6 +188,19 @@ fn overview_of_a_large_fleet_is_short_and_starts_with_its_problems() {
             edge_count / REGION_COUNT
         );
     }
+}
+
+#[test]
+fn edges_are_sorted_by_number() {
+    let mut status = create_status(107);
+    (status.edges.iter_mut()).for_each(|edge| edge.region.clear());
+    let edges = sort_edges(&status, |edge| {
+        ["edge-100", "edge-20", "edge-3"].contains(&&*edge.name)
+    });
+    assert_eq!(
+        Vec::from_iter(edges.iter().map(|edge| &edge.name)),
+        ["edge-3", "edge-20", "edge-100"]
+    );
 }
 
 #[test]
@@ -268,7 +282,7 @@ fn assert_problems(
 ) -> String {
     let mut replies = create_replies(4);
     change(&mut replies);
-    let status = merge_replies(&replies, get_test_time());
+    let status = merge_replies(&replies, None, get_test_time());
     let mut kinds = Vec::from_iter(status.problems.iter().map(|problem| problem.kind));
     kinds.dedup();
     assert_eq!(

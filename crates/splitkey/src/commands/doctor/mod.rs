@@ -26,6 +26,7 @@ use splitkey_admin_api::{
     problems::{CERTIFICATE_WARNING_TIME, ProblemKind, find_edge_problem},
     status::{CertificateStatus, EdgeStatus, collect_status},
 };
+use splitkey_bucket::MetadataKey;
 use splitkey_edge::{config::EdgeConfig, node::EdgeNode};
 use splitkey_link::{CredentialFiles, Credentials, Endpoint, Protocol, Role, rpc};
 use splitkey_origin::{config::OriginConfig, node::OriginNode};
@@ -111,7 +112,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = rpc::Client::new(credentials.clone());
     let start_result = match identity.role {
         Role::Origin => {
-            certificates = check_origin(&mut findings, &load_config(file)?);
+            let origin_config = load_config(file)?;
+            certificates = check_origin(&mut findings, &origin_config);
+            check_bucket_access(&mut findings, &origin_config).await;
             check_start::<OriginNode>(file, &credentials).await
         }
         Role::Edge => {
@@ -266,6 +269,22 @@ fn check_origin(findings: &mut Findings, config: &OriginConfig) -> Vec<Certifica
     certificates
 }
 
+/// Tries the file's `store` table, which the running process may not have yet.
+async fn check_bucket_access(findings: &mut Findings, config: &OriginConfig) {
+    // The check of the configuration reports a table that does not open.
+    let Ok(Some(bucket)) = config.store.open_bucket() else {
+        return;
+    };
+    // An absent object proves the access too. The first read also has to connect.
+    let read_object = || bucket.read_metadata::<1>(MetadataKey::Marker(0));
+    if read_object().await.is_err()
+        && let Err(error) = read_object().await
+    {
+        let message = format!("cannot read {}: {error}", bucket.get_url());
+        findings.report(Severity::Failure, "key `store`", message);
+    }
+}
+
 fn check_certificates(findings: &mut Findings, location: &str, certificates: &[CertificateStatus]) {
     let mut names_without_rsa: BTreeSet<_> = certificates
         .iter()
@@ -371,7 +390,7 @@ async fn check_quorum(findings: &mut Findings, client: &rpc::Client, origins: &[
 
 async fn check_edges(findings: &mut Findings, credentials: &Credentials, edges: &[EdgeStatus]) {
     let probe_edge = async |edge: &EdgeStatus| {
-        anyhow::ensure!(edge.state == "up", "{}", edge.state);
+        anyhow::ensure!(edge.accepts_clients(), "{}", edge.state);
         let endpoint = Endpoint {
             name: edge.name.clone(),
             address: edge.link_address.clone(),

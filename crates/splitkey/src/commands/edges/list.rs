@@ -85,7 +85,10 @@ fn describe_edge<'a>(status: &'a SiteStatus, name: &'a str) -> ListedEdge<'a> {
         drained: entry.is_drained,
         weight: entry.weight,
         dns_state: heard.and_then(|edge| edge.dns_state),
-        open_connections: heard.map_or(0, |edge| edge.counters.open_connections),
+        open_connections: heard.map_or(0, |edge| {
+            edge.claimed_connection_count
+                .max(edge.counters.open_connections)
+        }),
         version: heard.and_then(|edge| edge.version.as_deref()),
         public_addresses: placement.map_or(Vec::new(), |placement| placement.public_addresses),
     }
