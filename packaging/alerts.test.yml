@@ -5,7 +5,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'splitkey_origin_sent_bytes_total{kind="tag"}', values: 0+60e6x60 }
-      - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
+      - { series: 'splitkey_origin_edge_bytes_total{kind="claimed"}', values: 0+60e8x60 }
       - { series: splitkey_origin_responses_total, values: 0+1000x60 }
       - { series: 'splitkey_origin_refusals_total{reason="uplink"}', values: 0+1x60 }
       - { series: splitkey_origin_voters, values: 1x60 }
@@ -26,7 +26,7 @@ tests:
       - { series: splitkey_consensus_silent_read_groups, values: 1x60 }
       - { series: splitkey_ready, values: 0x60 }
       - { series: 'splitkey_origin_sent_bytes_total{kind="fill"}', values: 0+60e7x60 }
-      - { series: splitkey_edge_sent_bytes_total, values: 0+60e8x60 }
+      - { series: 'splitkey_origin_edge_bytes_total{kind="claimed"}', values: 0+60e8x60 }
       - { series: splitkey_origin_voters, values: 3x60 }
       - { series: 'splitkey_consensus_is_voter{instance="a"}', values: 1x60 }
       - { series: 'splitkey_consensus_is_voter{instance="b"}', values: 1x60 }
@@ -60,6 +60,27 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: Origins send 10% of the delivered bytes. }
 
+  - name: the loss of all origins, edges or DNS servers is critical
+    interval: 1m
+    input_series:
+      - { series: splitkey_origin_voters, values: 1x40 stale }
+      - { series: 'splitkey_origin_edges{state="up"}', values: 1x20 0x10 1x9 stale }
+      - { series: 'splitkey_node_info{instance="a",role="steering"}', values: 1x5 stale }
+      - { series: 'splitkey_ready{instance="a"}', values: 1x5 stale }
+      - { series: 'splitkey_node_info{instance="b",role="steering"}', values: 1x60 }
+      - { series: 'splitkey_ready{instance="b"}', values: 1x10 0x5 1x45 }
+    promql_expr_test:
+      - { expr: 'ALERTS{severity="critical"}', eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{ labels: '{alertname="SplitkeyNoDnsServer"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{alertname="SplitkeyNoEdge"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 45m
+        exp_samples: [{ labels: '{alertname="SplitkeyNoOrigin"}', value: 1 }]
+
   - name: low space raises an alert, but a cache may fill most of its disk
     interval: 1m
     input_series:
@@ -69,6 +90,9 @@ tests:
       - { series: 'splitkey_disk_size_bytes{instance="o",kind="catalog",directory="/catalog"}', values: 100x60 }
       - { series: 'splitkey_disk_available_bytes{instance="e",kind="cache",directory="/cache"}', values: 5x60 }
       - { series: 'splitkey_disk_size_bytes{instance="e",kind="cache",directory="/cache"}', values: 100x60 }
+      - { series: 'splitkey_disk_available_bytes{instance="b",kind="blobs",directory="/blobs"}', values: 10x60 }
+      - { series: 'splitkey_disk_reclaimable_bytes{instance="b",kind="blobs",directory="/blobs"}', values: 80x60 }
+      - { series: 'splitkey_disk_size_bytes{instance="b",kind="blobs",directory="/blobs"}', values: 100x60 }
       - { series: splitkey_origin_low_space_edges, values: 0x30 2x30 }
     alert_rule_test:
       - alertname: SplitkeyOriginDiskLow

@@ -2,8 +2,31 @@
 groups:
   - name: splitkey
     rules:
+      # The origins' count includes edges that Prometheus cannot reach.
+      - record: splitkey:delivered_bytes:rate10m
+        expr: sum(rate(splitkey_origin_edge_bytes_total{kind=~"claimed|digest"}[10m]))
+
       - record: splitkey:origin_share:ratio_rate10m
-        expr: sum(rate(splitkey_origin_sent_bytes_total[10m])) / sum(rate(splitkey_edge_sent_bytes_total[10m]))
+        expr: sum(rate(splitkey_origin_sent_bytes_total[10m])) / splitkey:delivered_bytes:rate10m
+
+      - alert: SplitkeyNoOrigin
+        expr: absent(splitkey_origin_voters)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No origin answers scrapes, so clients probably cannot download; see `splitkey status`." }
+
+      - alert: SplitkeyNoEdge
+        expr: max(splitkey_origin_edges{state="up"}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No edge is up, so clients cannot download; see `splitkey status`." }
+
+      # It fires only at a site that has had a DNS server within the last day.
+      - alert: SplitkeyNoDnsServer
+        expr: count(last_over_time(splitkey_node_info{role="steering"}[1d])) unless count(splitkey_ready == 1 and on (instance) splitkey_node_info{role="steering"})
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No DNS server is ready, so clients cannot find an edge; see their /ready and /edges.json." }
 
       - alert: SplitkeyNodeDown
         expr: up{job="splitkey"} == 0
@@ -54,7 +77,7 @@ groups:
 
       # While origins or edges send under 5 Mbps, handshakes and heartbeats dominate the share and burden no origin.
       - alert: SplitkeyOriginShareHigh
-        expr: splitkey:origin_share:ratio_rate10m > 0.05 and sum(rate(splitkey_edge_sent_bytes_total[10m])) > 625e3 and sum(rate(splitkey_origin_sent_bytes_total[10m])) > 625e3
+        expr: splitkey:origin_share:ratio_rate10m > 0.05 and splitkey:delivered_bytes:rate10m > 625e3 and sum(rate(splitkey_origin_sent_bytes_total[10m])) > 625e3
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "Origins send {{ $value | humanizePercentage }} of the delivered bytes." }
@@ -122,8 +145,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} cannot write to {{ $value }} cache disks." }
 
+      # A bucket's cache counts as free, because it shrinks for other files.
       - alert: SplitkeyOriginDiskLow
-        expr: splitkey_disk_available_bytes{kind!="cache"} / splitkey_disk_size_bytes < 0.15
+        expr: (splitkey_disk_available_bytes + splitkey_disk_reclaimable_bytes or splitkey_disk_available_bytes{kind!="cache"} + 0) / splitkey_disk_size_bytes < 0.15
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.directory }} on {{ $labels.instance }} has {{ $value | humanizePercentage }} free." }

@@ -54,8 +54,8 @@ def start_prometheus(cluster):
     return list_alerts
 
 
-@pytest.mark.bug("B638", xfail=True)
-@pytest.mark.bug("B638", "--edges", xfail=True)
+@pytest.mark.bug("B638")
+@pytest.mark.bug("B638", "--edges")
 def test_outage_raises_no_critical_alert():
     with Cluster(origin_count=3, edge_count=2) as cluster:
         list_alerts = start_prometheus(cluster)
