@@ -16,10 +16,11 @@ const DAY_SECONDS: u64 = 86_400;
 /// A client may be ahead of its rate by this time. It must exceed the workers' tick, which resumes
 /// paced bodies.
 const BURST_TIME: Duration = Duration::from_secs(1);
-/// A request is refused if its body would wait longer, so that no paced download times out.
-const MAX_RATE_DELAY: Duration = Duration::from_secs(10);
+/// A request is refused if its body would wait longer, so that no paced download times out. With
+/// `BURST_TIME` and one slice, it must stay below the 8 s after which `get` and `proxy` give up.
+const MAX_RATE_DELAY: Duration = Duration::from_secs(5);
 /// A slice is what the rate allows in this time, in whole records.
-const SLICE_TIME: Duration = Duration::from_millis(250);
+const SLICE_TIME: Duration = Duration::from_millis(125);
 const RECORD_LENGTH: u64 = splitkey_record::MAX_PLAINTEXT_LENGTH as u64;
 const MAX_SLICE_LENGTH: u64 = 16 * RECORD_LENGTH;
 
@@ -250,7 +251,7 @@ mod tests {
         let (usage, now) = (Arc::default(), Instant::now());
         let results = (0..200).map(|_| create_allowance(&usage, 1 << 40, now));
         let bodies = Vec::from_iter(results.filter_map(Result::ok));
-        assert_eq!(bodies.len(), 45);
+        assert_eq!(bodies.len(), 53);
         for body in bodies {
             assert!(body.get_slice_length(now + MAX_RATE_DELAY) > 0);
         }
