@@ -13,7 +13,9 @@ use splitkey_catalog::state::{
 };
 
 use super::{
-    Planner, PublishError, Result, Scanner, planner::PathEntry, undone_lists::ignore_expired,
+    Planner, PublishError, Result, Scanner,
+    planner::PathEntry,
+    undone_lists::{ignore_expired, is_permanent},
 };
 
 /// Of an inner archive, newest first, in the search for one from another host.
@@ -148,7 +150,7 @@ impl Planner<'_> {
                             if is_foreign || paths.is_empty() {
                                 break;
                             }
-                            is_foreign = self.has_added_path(publish.generation, &paths).await?;
+                            is_foreign = self.has_written_path(publish.generation, &paths).await?;
                         }
                         is_foreign
                     }
@@ -159,8 +161,8 @@ impl Planner<'_> {
         Ok(ForeignArchives(foreign))
     }
 
-    /// Tells whether `generation` is known to have added one of `paths`.
-    async fn has_added_path(self, generation: u64, paths: &[CatalogPath]) -> Result<bool> {
+    /// Tells whether `generation` is known to have added or replaced one of `paths`. Setting an expiry time does not count.
+    async fn has_written_path(self, generation: u64, paths: &[CatalogPath]) -> Result<bool> {
         let read_entries = async {
             tokio::try_join!(
                 self.session.get_entries(generation - 1, paths),
@@ -168,7 +170,8 @@ impl Planner<'_> {
             )
         };
         let (before, after) = ignore_expired(read_entries.await, generation)?.unwrap_or_default();
-        Ok((before.iter().zip(after)).any(|(before, after)| before.is_none() && after.is_some()))
+        Ok((before.iter().zip(&after))
+            .any(|(before, after)| before != after && is_permanent(after)))
     }
 
     pub(super) async fn read_generation_archives(

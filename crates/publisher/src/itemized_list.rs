@@ -43,8 +43,10 @@ pub struct ItemizedList {
     /// The written files that existed before rsync changed their content or their permissions.
     pub(super) updated_files: BTreeSet<CatalogPath>,
     pub(super) directories_with_new_mode: BTreeSet<CatalogPath>,
-    /// A later line has deleted or replaced one of `updated_files`, so any published file may be its hard link.
-    pub(super) has_unknown_links: bool,
+    /// Those of `updated_files` that a later line has deleted or replaced, so that the source hides their hard links.
+    pub(super) replaced_files: BTreeSet<CatalogPath>,
+    /// The paths that rsync has made hard links of other files.
+    pub(super) linked_files: BTreeSet<CatalogPath>,
     /// The first reason why rsync may have changed a path that `changes` lacks.
     pub(super) doubt: Option<String>,
     /// A job that writes them declares that the directory has every path of its archive.
@@ -134,8 +136,8 @@ impl ItemizedList {
     fn add_line(&mut self, line: &[u8]) -> Result<bool> {
         if let Some(path) = line.strip_prefix(b"*deleting   ") {
             let path = decode_escapes(path);
-            self.has_unknown_links |=
-                (self.updated_files).contains(&self.changes.parse_path(&path)?);
+            let updated = self.updated_files.get(&self.changes.parse_path(&path)?);
+            self.replaced_files.extend(updated.cloned());
             self.changes.add_removed_path(&path)?;
             return Ok(true);
         }
@@ -145,7 +147,12 @@ impl ItemizedList {
         let path = remove_link_target(&item[4], &item[2] == b"L", &item[1] == b"h")?;
         let path = self.changes.parse_path(&decode_escapes(path))?;
         let (is_new, has_new_mode) = (item[3].contains(&b'+'), item[3].contains(&b'p'));
-        self.has_unknown_links |= &item[1] != b"." && self.updated_files.contains(&path);
+        if &item[1] != b"." && self.updated_files.contains(&path) {
+            self.replaced_files.insert(path.clone());
+        }
+        if &item[1] == b"h" {
+            self.linked_files.insert(path.clone());
+        }
         if &item[2] == b"d" && has_new_mode {
             // It may have become public, and rsync does not list its content.
             self.add_doubt(|| format!("the directory {path} has a new mode"));

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use splitkey_admin_api::publishing::{GenerationKind, HistoryStart, Scope};
 use splitkey_catalog::state::{CatalogPath, Content, Entry};
+use splitkey_store::BlobRef;
 
 use super::{
     ChangeList, ItemizedList, Planner, PublishError, Result,
@@ -29,7 +30,9 @@ pub(super) struct ListedWrites {
     reverted: HashMap<CatalogPath, Vec<Entry>>,
     /// rsync does not list the content of a directory that becomes public.
     directories_with_new_mode: BTreeSet<CatalogPath>,
-    /// See [`ItemizedList::has_unknown_links`].
+    /// The published content of [`ItemizedList::replaced_files`], and so of their former hard links.
+    replaced_blobs: HashSet<BlobRef>,
+    /// One of those files has been linked since it was published, so any published file may be its hard link.
     has_unknown_links: bool,
 }
 
@@ -80,11 +83,15 @@ impl Planner<'_> {
             let files = Vec::from_iter(linked.into_iter().map(|(_, metadata)| metadata));
             lost.extend(source.list_links(&files).map_err(PublishError::Local)?);
         }
+        let replaced_files = Vec::from_iter(itemized.replaced_files.iter().cloned());
+        let entries = (self.session.get_entries(self.generation, &replaced_files)).await?;
+        let replaced_blobs = (entries.iter().flatten()).filter_map(|entry| entry.content.as_blob());
         Ok(ListedWrites {
             written: lost,
             reverted,
             directories_with_new_mode: itemized.directories_with_new_mode.clone(),
-            has_unknown_links: itemized.has_unknown_links,
+            replaced_blobs: replaced_blobs.copied().collect(),
+            has_unknown_links: !itemized.replaced_files.is_disjoint(&itemized.linked_files),
         })
     }
 
@@ -121,7 +128,9 @@ impl ListedWrites {
         match (published, content) {
             // rsync moves a symlink long before it prints that, and a symlink discloses no content.
             (Content::Symlink(old), Content::Symlink(new)) => old != new,
-            (Content::File(old), Content::File(new)) => old != new && self.has_unknown_links,
+            (Content::File(old), Content::File(new)) => {
+                old != new && (self.has_unknown_links || self.replaced_blobs.contains(old))
+            }
             _ => false,
         }
     }

@@ -103,3 +103,36 @@ def test_outer_publish_deletes_archive_after_its_own_directory_has_changed(deplo
         write_files(mirror, {"docs/NEWS": b"news"})
     log_line(cluster.run_command("publish", mirror, "--delete").output)
     assert get_response_status(cluster, "/docs/page") == 200
+
+
+@pytest.mark.bug("L1450")
+def test_outer_publish_deletes_archive_after_updates_without_new_paths(deployed_cluster, tmp_path):
+    """As L904, but the inner job's last 17 publishes only replace a file. --control has 2 of them."""
+    cluster, mirror = deployed_cluster, tmp_path / "mirror"
+    write_files(mirror, {"hello.txt": b"a", "docs/README": b"readme"} | {f"debian/{n}": b"x" for n in range(50)})
+    run_checked(cluster, "publish", mirror)
+    time.sleep(2)
+    mirror.rename(tmp_path / "outer-host")
+    for index in range(3 if IS_CONTROL else 18):
+        write_files(mirror / "docs", README | {"page": b"page %d" % index})
+        run_checked(cluster, "publish", mirror / "docs", "--prefix=/docs")
+    shutil.rmtree(mirror)
+    (tmp_path / "outer-host").rename(mirror)
+    log_line(cluster.run_command("publish", mirror, "--delete").output)
+    assert get_response_status(cluster, "/docs/page") == 200
+
+
+@pytest.mark.bug("B1451", xfail=True)
+def test_earlier_directory_that_is_moved_back_counts_as_another_job(deployed_cluster, tmp_path):
+    """One host undoes a publish of one part by moving the earlier directory back. --control copies it back."""
+    cluster, mirror = deployed_cluster, tmp_path / "mirror"
+    write_files(mirror, {"hello.txt": b"a", "docs/index": b"good", "docs/pages/good": b"good"})
+    run_checked(cluster, "publish", mirror)
+    time.sleep(2)
+    (mirror / "docs").rename(tmp_path / "earlier")
+    write_files(mirror / "docs", {"index": b"bad", "pages/good": b"good", "pages/bad": b"bad"})
+    run_checked(cluster, "publish", mirror / "docs", "--prefix=/docs")
+    shutil.rmtree(mirror / "docs")
+    (shutil.copytree if IS_CONTROL else shutil.move)(tmp_path / "earlier", mirror / "docs")
+    result = cluster.run_command("publish", mirror, "--delete")
+    assert (result.returncode, get_response_status(cluster, "/docs/pages/bad")) == (0, 404), result.output

@@ -101,6 +101,24 @@ def test_unmarked_list_writes_unlisted_paths(deployed_cluster, tmp_path):
     assert (statuses, fetch_when_available(cluster, "/debian/README")[2]) == ([404, 404], b"local")
 
 
+@pytest.mark.bug("L1452")
+def test_list_of_two_runs_overwrites_unlisted_file(deployed_cluster, tmp_path):
+    """One publish fails, so the list updates the index twice. The job then undid another directory's file.
+
+    --control has no failed publish.
+    """
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, {"index": b"1", "README": b"upstream"})
+    run_job(job)
+    cluster.publish_files({"README": b"local"}, "--prefix=/debian")
+    write_files(tmp_path, {"index": b"22"})
+    exit_code, output = job.run(publish_options=[] if IS_CONTROL else ["--if-generation=1"])
+    require_condition(exit_code == (0 if IS_CONTROL else 3), output)
+    write_files(tmp_path, {"index": b"333"})
+    run_job(job)
+    assert [fetch_when_available(cluster, f"/debian/{path}")[2] for path in ("index", "README")] == [b"333", b"local"]
+
+
 @pytest.mark.bug("W905", "--rollback")
 @pytest.mark.bug("W905", "--restore")
 def test_unmarked_list_repeats_only_its_own_writes(deployed_cluster, tmp_path):
@@ -175,3 +193,17 @@ def test_unmarked_list_loses_deletion_in_power_loss(deployed_cluster, tmp_path):
     output = run_job(job)
     require_condition(IS_CONTROL or "lacks /debian/old" in output, "the run has not named the path")
     assert get_response_status(cluster, "/debian/old") == 404
+
+
+@pytest.mark.bug("W906", "--write", xfail=True)
+def test_unmarked_list_loses_write_in_power_loss(deployed_cluster, tmp_path):
+    """A power loss has taken the line of a new file from the list, so it stays unpublished. --control has the marks."""
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=IS_CONTROL)
+    write_files(tmp_path, {"index": b"1"})
+    run_job(job)
+    write_files(tmp_path, {"new": b"new"})
+    subprocess.run(["rsync", "-a", f"{tmp_path}/", job.source], check=True)
+    job.list_path.write_text("# begin\n" * IS_CONTROL)
+    output = run_job(job)
+    require_condition(IS_CONTROL or "/debian/new is in no list" in output, "the run has not named the path")
+    assert get_response_status(cluster, "/debian/new") == 200
