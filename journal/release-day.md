@@ -113,3 +113,31 @@ the longest stall is 4.9 s (target 5 s), and the origins send 1.00 copies of the
 
 **Question.** Do the changes to fills end the long stalls at 1,000 cold edges, and do those to admission and reserves save the downloads that two outages lost at 500,000?
 One machine runs neither 1,000 edges with their own cores nor 5 Tbit/s of tags, so both runs repeat those of release 0.5.0 on separate machines.
+
+Both ran once, with commit d82f4624 without link-time optimization. The CPU's model was not recorded; machines that were borrowed minutes later were Zen 4.
+
+| 1,000 cold edges | Release 0.5.0, 8 origins | Commit 26237184, 32 origins, Zen 4 | Commit d82f4624, 8 origins |
+|---|---|---|---|
+| Packages under 1 MB: p50; p99; p99.9 | 89 ms; 0.92 s; 2.1 s | 184 ms; 5.0 s; 11 s | 122 ms; 1.2 s; 2.2 s |
+| Longest stall | 4.7 s | 21 s | 3.5 s |
+| Cut at a live edge; 503s | 0; 10 | 0; 0 | 0; 0 |
+| Origin fill, of 5.5 GB | 5.8 GB | 6.3 GB | 5.6 GB |
+| Publishes: p50; p99 | 0.23 s; 0.76 s | 1.1 s; 3.3 s | 0.23 s; 3.2 s |
+| Most cores that an edge machine lost | Up to a third | 2.5 of 4 | 1.4 of 4 |
+
+The slow publishes all began in the first 20 s, while the origins read the packages from the bucket. Whether they are a regression was not traced.
+The stall of 21 s came on machines that lost more CPU time, so this run does not prove its cause gone.
+
+**The outages** ran on origins that tagged 400 GB/s with 96 cores, against 619 GB/s with 104 before. Refusals began at 120,000 downloads, and 330,000 were admitted in the end.
+The simulators repeat a refused request at once, which added 53,000 handshakes a second. At the first outage, only 29% of the simulated downloads had tags for 60 s.
+The two outages cut 10,746 real downloads, all but one older than 10 s. So the run measured saturated origins, and cannot say whether the 77 losses of release 0.5.0 are gone.
+The load should have been sized from a measurement of those origins.
+
+**Is that a regression?** One Zen 4 origin of 8 cores got 31,000 simulated downloads within 60 s, with the two builds in turn.
+
+| Seconds 80 to 90 | Release 0.5.0 | Commit d82f4624 |
+|---|---|---|
+| Downloads admitted | 23,300; 22,200; 20,400 | 23,000; 23,200; and before those rounds 25,300; 22,300 |
+| GB/s tagged | 31; 30; 28 | 31; 29; and 39; 30 |
+
+No difference shows.
