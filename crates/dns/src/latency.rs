@@ -20,6 +20,9 @@ const SLOW_SCORE: f64 = 5.0;
 const MAX_SCORE: f64 = 6.0;
 /// A pause of the edge ends overlapping probes together, so slow ones that end within this time count once.
 const MIN_SLOW_PROBE_SPACING: Duration = Duration::from_millis(100);
+/// One short outage delays all probes that overlap, so a probe that overlaps another slow one raises the
+/// score only up to this.
+const MAX_OVERLAP_SCORE: f64 = 3.5;
 /// A shorter episode is over before resolvers would see another answer.
 const MIN_EPISODE_DURATION: Duration = Duration::from_secs(2);
 
@@ -51,6 +54,10 @@ impl ProbeLatency {
         self.mean_delay = (3 * self.mean_delay + (duration - least_duration)) / 4;
         let lateness =
             (self.get_timely_duration(fleet_delay)).and_then(|limit| duration.checked_sub(limit));
+        let max_score = match self.slow_probe_time {
+            Some(time) if now - duration < time => self.score.max(MAX_OVERLAP_SCORE),
+            _ => MAX_SCORE,
+        };
         if lateness.is_some()
             && (self.slow_probe_time.replace(now))
                 .is_some_and(|time| now < time + MIN_SLOW_PROBE_SPACING)
@@ -58,7 +65,7 @@ impl ProbeLatency {
             return;
         }
         let addend = lateness.map_or(TIMELY_PROBE_SCORE, |time| 1.0 + time.as_secs_f64().min(1.0));
-        self.score = (self.score + addend).clamp(0.0, MAX_SCORE);
+        self.score = (self.score + addend).clamp(0.0, max_score);
         self.episode_start_time =
             (self.score > 0.0).then(|| self.episode_start_time.unwrap_or(now - duration));
         let is_slow = self.score >= SLOW_SCORE
@@ -165,6 +172,17 @@ mod tests {
             latency.record_probe(duration, Duration::ZERO, now);
         }
         assert_eq!(latency.get_finding(), None);
+    }
+
+    #[test]
+    fn overlapping_probes_that_one_outage_delays_give_no_finding() {
+        let (mut latency, start_time) = (ProbeLatency::default(), Instant::now());
+        latency.record_probe(Duration::from_millis(5), Duration::ZERO, start_time);
+        for index in 0..5 {
+            let now = start_time + Duration::from_secs(4) + CONFIRMATION_INTERVAL * index;
+            latency.record_probe(Duration::from_secs(2), Duration::ZERO, now);
+            assert_eq!(latency.get_finding(), None);
+        }
     }
 
     #[test]

@@ -314,6 +314,7 @@ impl Monitor {
         // A report outlasts its origin's silence, which must not expose another origin.
         let mut reported_addresses = HashMap::new();
         let mut silence_time = Instant::now();
+        let mut contact_loss_time = None;
         let mut outage = None;
         let mut weights = Arc::default();
         let is_revoked = |name: &str| client.credentials().is_revoked(Role::Edge, name);
@@ -324,6 +325,7 @@ impl Monitor {
             }
             if self.replies.lock().is_empty() {
                 silence_time = Instant::now();
+                contact_loss_time = (!self.targets.lock().is_empty()).then_some(silence_time);
             }
             outage = self.detect_outage().or(outage);
             for (name, reply) in &*self.replies.lock() {
@@ -350,6 +352,10 @@ impl Monitor {
                     let verdict = self.exchange.verdicts.lock().get_verdict(&target.edge.name);
                     let mut health = target.health.lock().clone();
                     let mut edge = target.edge.clone();
+                    // An origin that resumes from a pause has not yet read the heartbeats.
+                    if contact_loss_time.is_some_and(|time| time.elapsed() < REPORT_DELAY) {
+                        edge.heartbeat_age_seconds = 0.0;
+                    }
                     let mut is_refused =
                         self.is_refused_by_origins(&target.edge.name, &health, silence_time);
                     if let Some(outage) = outage.filter(|outage| outage.explains_failures(&health))
