@@ -40,6 +40,8 @@ pub(super) struct Health {
     round_trips: [[RoundTripEstimator; 2]; 3],
     /// The moving average of how late the fills' timers are.
     pub timer_lag: Duration,
+    /// The moving average of the time from a request or its previous chunk to a chunk.
+    pub chunk_wait: Duration,
     pub origins: OriginDistances,
 }
 

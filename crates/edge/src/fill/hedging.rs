@@ -29,7 +29,10 @@ const MAX_OWNER_WAIT: Duration = Duration::from_secs(2);
 /// The same for a gateway that waits for another, which its requester has usually found slow already.
 /// The sum of the two is below [`MAX_PEER_WAIT`], so one gateway asks an origin before all its requesters do.
 const MAX_GATEWAY_WAIT: Duration = Duration::from_millis(1500);
-/// A peer of release 0.5.0 may wait this long for a faulty node before it asks an origin.
+/// These three limits rise to this multiple of the edge's mean wait for a chunk. If all transfers are
+/// slow, a hedge only adds to the congestion.
+const CONGESTED_WAIT_FACTOR: u32 = 12;
+/// A peer that sees congestion, or runs release 0.5.0, may wait this long for a faulty node before it asks an origin.
 const MAX_BYPASS_TIME: Duration = Duration::from_secs(8);
 /// The wait for a peer that is asked after that, such as the holder that the origin names.
 const OVERDUE_WAIT: Duration = Duration::from_secs(1);
@@ -106,7 +109,8 @@ struct AttemptRecord {
     step: Step,
     asked_at: Instant,
     is_hedge: bool,
-    has_delivered_chunk: bool,
+    /// Time of the last chunk.
+    chunk_at: Option<Instant>,
     state: AttemptState,
 }
 
@@ -235,11 +239,14 @@ impl Hedging {
     /// Records that attempt `index` has delivered one more verified chunk.
     pub fn handle_chunk(&mut self, index: usize, health: &mut Health, now: Instant) {
         self.progress_at = now;
-        if let Some(attempt) = self.attempts.get_mut(index)
-            && !std::mem::replace(&mut attempt.has_delivered_chunk, true)
-        {
+        let Some(attempt) = self.attempts.get_mut(index) else {
+            return;
+        };
+        let wait = now - attempt.chunk_at.unwrap_or(attempt.asked_at);
+        health.chunk_wait = (health.chunk_wait * 7 + wait.min(MAX_WAIT)) / 8;
+        if attempt.chunk_at.replace(now).is_none() {
             let round_trip = health.get_round_trip(attempt.node.distance, self.is_bulk);
-            round_trip.record_sample(now - attempt.asked_at);
+            round_trip.record_sample(wait);
         }
     }
 
@@ -366,10 +373,11 @@ impl Hedging {
                 health.timer_lag = (health.timer_lag * 7 + sample) / 8;
             }
             let starved_wait = (health.timer_lag * STARVED_WAIT_FACTOR).min(MAX_STARVED_WAIT);
+            let congested_wait = (health.chunk_wait * CONGESTED_WAIT_FACTOR).min(MAX_WAIT);
             let round_trip = health.get_round_trip(distance, self.is_bulk);
             round_trip.record_lower_bound(timer_lag * WAKE_UPS_PER_ROUND_TRIP);
-            let mut deadline = self.compute_deadline(round_trip, &node, wait_start);
-            let origin_deadline = self.compute_origin_deadline(wait_start);
+            let mut deadline = self.compute_deadline(round_trip, &node, wait_start, congested_wait);
+            let origin_deadline = self.compute_origin_deadline(wait_start, congested_wait);
             deadline = origin_deadline.map_or(deadline, |time| time.min(deadline));
             deadline = deadline.max(self.progress_at + starved_wait);
             if now < deadline {
@@ -392,11 +400,12 @@ impl Hedging {
         round_trip: &RoundTripEstimator,
         next_node: &Node,
         wait_start: Option<Instant>,
+        congested_wait: Duration,
     ) -> Instant {
         let has_begun = self
             .attempts
             .iter()
-            .any(|attempt| attempt.has_delivered_chunk);
+            .any(|attempt| attempt.chunk_at.is_some());
         let level = self.list_open_attempts().count().clamp(1, 3) as u32 - 1
             + u32::from(next_node.distance == Distance::Origin)
             + 2 * u32::from(has_begun && wait_start.is_none());
@@ -406,7 +415,7 @@ impl Hedging {
             Some(_) if self.target.is_for_gateway => MAX_GATEWAY_WAIT,
             Some(_) => MAX_OWNER_WAIT,
         };
-        let wait = (round_trip.get_timeout() * (1 << level)).min(max_wait);
+        let wait = (round_trip.get_timeout() * (1 << level)).min(max_wait.max(congested_wait));
         let wait = wait.max(self.min_timeout * (1 << level));
         let Some((last, wait_start)) =
             (self.attempts.last().zip(wait_start)).filter(|(last, _)| last.step != Step::Origin)
@@ -423,10 +432,15 @@ impl Hedging {
     }
 
     /// Returns `None` unless a reader waits, and the last request went to a peer.
-    fn compute_origin_deadline(&self, wait_start: Option<Instant>) -> Option<Instant> {
+    fn compute_origin_deadline(
+        &self,
+        wait_start: Option<Instant>,
+        congested_wait: Duration,
+    ) -> Option<Instant> {
         let last = (self.attempts.last()).filter(|last| last.step != Step::Origin)?;
         let wait_start = wait_start?.max(self.attempts[0].asked_at);
-        let deadline = wait_start + MAX_PEER_WAIT.max(8 * self.min_timeout);
+        let max_wait = (2 * congested_wait).clamp(MAX_PEER_WAIT, MAX_BYPASS_TIME - OVERDUE_WAIT);
+        let deadline = wait_start + max_wait.max(8 * self.min_timeout);
         Some(deadline.max(last.asked_at + OVERDUE_WAIT))
     }
 
@@ -442,7 +456,7 @@ impl Hedging {
             step,
             asked_at: now,
             is_hedge: hedge.is_some(),
-            has_delivered_chunk: false,
+            chunk_at: None,
             state: AttemptState::Open,
         });
         Action::Request(Attempt {

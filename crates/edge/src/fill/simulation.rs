@@ -424,3 +424,33 @@ fn assert_peers_are_bypassed(timer_lag: Duration) {
         assert!(now - start < Duration::from_secs(5), "{:?}", now - start);
     }
 }
+
+#[test]
+fn reader_waits_longer_for_a_peer_only_while_transfers_are_slow() {
+    let (view, mut health) = (create_views().swap_remove(0), Health::default());
+    let (min_timeout, mut now) = (FillConfig::default().hedge_delay, Instant::now());
+    let target = Target {
+        segment_id: 1,
+        owners: OwnerSet::AllGateways,
+        is_for_gateway: false,
+    };
+    for (milliseconds, is_hedged) in [(1500, false), (10, true)] {
+        let start_fill = |health: &mut Health, now| {
+            let mut hedging = Hedging::new(view.clone(), target, true, min_timeout, now);
+            let action = hedging.poll_action(health, Some(now), now);
+            assert!(matches!(action, Action::Request(attempt) if attempt.step != Step::Origin));
+            hedging
+        };
+        let mut earlier_fill = start_fill(&mut health, now);
+        for _ in 0..32 {
+            now += Duration::from_millis(milliseconds);
+            earlier_fill.handle_chunk(0, &mut health, now);
+        }
+        for distance in [Distance::Region, Distance::Remote] {
+            (health.get_round_trip(distance, true)).record_sample(Duration::from_secs(4));
+        }
+        let poll_time = now + Duration::from_secs(3);
+        let action = start_fill(&mut health, now).poll_action(&mut health, Some(now), poll_time);
+        assert_eq!(matches!(action, Action::Request(_)), is_hedged);
+    }
+}
