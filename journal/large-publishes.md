@@ -34,6 +34,7 @@ None was built but the chosen ones, and those were measured only together.
   That proof also renews a lease, because an eviction's `Prepare` is not neutral.
 - **Flow control.** A command over 32 KiB waits until each member lacks at most 2 MiB, and a change of responses until each lacks at most 32 KiB. A large batch waits up to a second for the changes
   in progress, or it would refill the window ahead of their commits. Progress is read from the member's log in memory, so a full disk delays no publish.
+  A site-wide change waits at most 3 s ([H1460](bugs/h1460-slow-link-delays-takedown.md)), and any other wait 10 s ([H1461](bugs/h1461-slow-link-delays-small-publishes.md)).
 - **The acknowledgement** waits up to half a request timeout until the member and its partners have applied the `Prepare`. It had waited a quarter, and for the member alone, which is less than one retransmission.
 
 ## Measurements

@@ -32,8 +32,11 @@ const WINDOW_LENGTH: u64 = 2 << 20;
 const MAX_AWAITED_LENGTH: u64 = 4 * WINDOW_LENGTH;
 /// Nothing waits for a member that has been silent for this many configured election timeouts.
 const SILENCE_FACTOR: u32 = 4;
-/// Leaves the proposer a third of its [`COMMIT_TIMEOUT`](crate::consensus::config::COMMIT_TIMEOUT).
-const MAX_WAIT_DURATION: Duration = Duration::from_secs(20);
+/// A commit with read groups waits twice, which leaves the proposer a third of its
+/// [`COMMIT_TIMEOUT`](crate::consensus::config::COMMIT_TIMEOUT).
+const MAX_WAIT_DURATION: Duration = Duration::from_secs(10);
+/// A takedown, or a change of the settings or of the read groups, waits at most this long for the backlogs.
+const SITE_WIDE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a large batch waits for the changes in progress, and later changes for that batch.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -51,11 +54,31 @@ fn get_matched_length(metrics: &RaftMetrics, node_id: NodeId) -> u64 {
 }
 
 impl Node {
-    /// Precedes a change of responses, whose proposer holds the guard until that has an outcome.
-    pub async fn admit_change(&self, raft: &Raft) -> RwLockReadGuard<'_, ()> {
+    /// Precedes a change of some paths, whose proposer holds the guard until that has an outcome.
+    pub async fn admit_path_change(&self, raft: &Raft) -> RwLockReadGuard<'_, ()> {
         let guard = self.flow_control.change_lock.read().await;
         self.wait_for_short_backlogs(raft).await;
         guard
+    }
+
+    /// Like [`Self::admit_path_change`], for a change of any response.
+    pub async fn admit_site_wide_change(&self, raft: &Raft) -> RwLockReadGuard<'_, ()> {
+        let guard = self.flow_control.change_lock.read().await;
+        let _ = timeout(SITE_WIDE_TIMEOUT, self.wait_for_short_backlogs(raft)).await;
+        guard
+    }
+
+    /// Admits `command`, which changes responses, as a change of some paths or of the whole site.
+    pub async fn admit_change(&self, raft: &Raft, command: &Command) -> RwLockReadGuard<'_, ()> {
+        let has_prefix = |id| {
+            (self.storage.state.get_applied().catalog)
+                .get_publication_provenance(id)
+                .is_some_and(|provenance| provenance.prefix.is_some())
+        };
+        match command.get_response_effect() {
+            ResponseEffect::Commit(id) if has_prefix(id) => self.admit_path_change(raft).await,
+            _ => self.admit_site_wide_change(raft).await,
+        }
     }
 
     /// Precedes any other command of `length` bytes, whose proposer holds the guard likewise.

@@ -188,7 +188,7 @@ impl Node {
             LeaderRequest::Propose(proposal) => {
                 let (command, length) = (command.expect("it is decoded"), proposal.command.len());
                 let _guards = match command.needs_prepare() {
-                    true => (Some(self.admit_change(&raft).await), None),
+                    true => (Some(self.admit_change(&raft, &command).await), None),
                     false => (None, self.admit_command(&raft, &command, length).await),
                 };
                 return self.write_if_space_remains(&raft, &metrics, proposal).await;

@@ -245,7 +245,7 @@ impl Node {
                     .then(|| self.waiting_declarations.subscribe());
             let _guard = self.change_lock.lock().await;
             drop(declaration);
-            let _admission = self.admit_change(raft).await;
+            let _admission = self.admit_site_wide_change(raft).await;
             let number = self.prepare_change(raft, &exemption).await?;
             let command = ReadGroupCommand::Commit(number, Box::new(create_command()));
             Ok(write_proposal(raft, Proposal::new(&command.into(), voters_version)).await)

@@ -191,7 +191,7 @@ impl Node {
         paths: SubtreeSet,
     ) -> Result<OwnedChange<'_>, PrepareError> {
         self.check_silent_groups(|_| true).await?;
-        let admission = self.admit_change(raft).await;
+        let admission = self.admit_path_change(raft).await;
         let prepare = OpenChangeCommand::Prepare(paths.into());
         let number = self.write_group_command(raft, prepare).await?;
         let tracker = &self.change_tracker;
