@@ -46,7 +46,12 @@ async def request_file(index, port, tls_context):
         client_socket.setblocking(False)
         await asyncio.get_running_loop().sock_connect(client_socket, ("127.0.0.1", port))
         options = {"ssl": tls_context, "server_hostname": "localhost"} if tls_context else {}
-        reader, writer = await asyncio.open_connection(sock=client_socket, **options)
+        try:
+            reader, writer = await asyncio.open_connection(sock=client_socket, **options)
+        except ConnectionResetError:
+            # An origin that is short of CPU time refuses handshakes.
+            await asyncio.sleep(1)
+            continue
         writer.write(f"GET /{index} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
         head = await reader.readuntil(b"\r\n\r\n")
         if head.startswith(b"HTTP/1.1 200"):
@@ -69,10 +74,13 @@ async def download_file(index, port, tls_context):
 
 
 def get_peak_memory_mib(cluster, edge):
-    """Returns the kernel's high-water mark of the resident memory, without the mapped files, which it can evict."""
+    """Returns the kernel's high-water mark of the resident memory, without the mapped executable.
+
+    That counts as `RssShmem` if it is on a tmpfs.
+    """
     status = Path(f"/proc/{cluster.list_pids(edge)[0]}/status").read_text()
-    peak_kib, file_kib = (int(re.search(rf"{name}:\s+(\d+)", status)[1]) for name in ["VmHWM", "RssFile"])
-    return (peak_kib - file_kib) // KIB
+    peak_kib, *file_kib = (int(re.search(rf"{name}:\s+(\d+)", status)[1]) for name in ["VmHWM", "RssFile", "RssShmem"])
+    return (peak_kib - sum(file_kib)) // KIB
 
 
 def check_cold_start(blob_count):

@@ -22,9 +22,9 @@ use super::ContentSource;
 
 /// An empty queue keeps a buffer of at most this capacity, enough for a small response.
 const RETAINED_CAPACITY: usize = 1024;
-/// Up to this length, which covers a new body's window, raw data grows by a quarter at a time. The origins
-/// allow few longer queues, and those would be copied too often.
-const MAX_TIGHT_LENGTH: usize = 640 << 10;
+/// Raw data beyond this length is queued in blocks of this length, which are freed once they are written. One
+/// buffer would keep the capacity of a passthrough body's longest window, for which no client is charged.
+const BLOCK_LENGTH: usize = 32 << 10;
 
 pub(super) struct SendQueue<Source: ContentSource> {
     instructions: VecDeque<Instruction<Source>>,
@@ -63,6 +63,8 @@ enum Instruction<Source: ContentSource> {
     Raw {
         length: usize,
     },
+    /// Raw bytes outside [`SendQueue::data`].
+    Block(Box<BytesMut>),
     Literal {
         content_type: ContentType,
         length: usize,
@@ -146,19 +148,35 @@ impl<Source: ContentSource> SendQueue<Source> {
     }
 
     pub fn push_raw(&mut self, bytes: &[u8]) {
-        // `BytesMut` would grow to up to four times a passthrough body's window.
-        if (1..MAX_TIGHT_LENGTH).contains(&self.data.len()) && !self.data.try_reclaim(bytes.len()) {
-            let mut data = BytesMut::with_capacity(self.data.len() * 5 / 4 + bytes.len());
-            data.extend_from_slice(&self.data);
-            self.data = data;
-        }
-        self.data.extend_from_slice(bytes);
+        let is_long = self.get_queued_length() + bytes.len() as u64 > BLOCK_LENGTH as u64;
         self.pushed_length += bytes.len() as u64;
         self.is_range_complete = false;
+        if is_long {
+            return self.push_blocks(bytes);
+        }
+        self.data.extend_from_slice(bytes);
         match (self.instructions.back_mut(), bytes.len()) {
             (_, 0) => {}
             (Some(Instruction::Raw { length }), added_length) => *length += added_length,
             (_, length) => self.instructions.push_back(Instruction::Raw { length }),
+        }
+    }
+
+    fn push_blocks(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let capacity = match self.instructions.back_mut() {
+                Some(Instruction::Block(block)) if block.len() < block.capacity() => {
+                    let length = bytes.len().min(block.capacity() - block.len());
+                    block.extend_from_slice(&bytes[..length]);
+                    bytes.advance(length);
+                    continue;
+                }
+                Some(_) => BLOCK_LENGTH,
+                // A client that keeps up gets each frame in one write.
+                None => bytes.len(),
+            };
+            let block = Box::new(BytesMut::with_capacity(capacity));
+            self.instructions.push_back(Instruction::Block(block));
         }
     }
 
@@ -268,6 +286,7 @@ impl<Source: ContentSource> SendQueue<Source> {
             Some(&Instruction::Raw { length }) if self.partial_record.is_empty() => {
                 &self.data[..length]
             }
+            Some(Instruction::Block(block)) if self.partial_record.is_empty() => block,
             _ => &self.partial_record,
         }
     }
@@ -280,6 +299,13 @@ impl<Source: ContentSource> SendQueue<Source> {
                 self.drained_length += written_length as u64;
                 self.data.advance(written_length);
                 if *length == 0 {
+                    self.pop_instruction();
+                }
+            }
+            Some(Instruction::Block(block)) if self.partial_record.is_empty() => {
+                self.drained_length += written_length as u64;
+                block.advance(written_length);
+                if block.is_empty() {
                     self.pop_instruction();
                 }
             }
@@ -307,7 +333,7 @@ impl<Source: ContentSource> SendQueue<Source> {
         for instruction in &mut self.instructions {
             match *instruction {
                 _ if batch.wire_length >= wire_limit => break,
-                Instruction::Raw { .. } => break,
+                Instruction::Raw { .. } | Instruction::Block(_) => break,
                 Instruction::Literal {
                     content_type,
                     length,
