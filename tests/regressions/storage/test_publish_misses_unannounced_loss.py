@@ -13,6 +13,7 @@ repeated notice can inform the others. `--early` publishes without waiting for t
 
 import collections
 import contextlib
+import re
 import socket
 import time
 from pathlib import Path
@@ -33,8 +34,18 @@ def count_missing_blobs(cluster, origin):
         return cluster.sum_metrics(origin, "origin_missing_blobs")
 
 
-def list_packs(origin):
-    return list(Path(origin["data_directory"]).glob("blobs/packs/*"))
+def list_copies(origin):
+    """Returns the packs, and the files in which a transfer of under 32 blobs has stored them instead."""
+    directory = Path(origin["data_directory"]) / "blobs"
+    return [path for path in [*directory.glob("packs/*"), *directory.glob("??/*")] if path.stat().st_size >= KIB]
+
+
+def has_replication_ended(cluster):
+    """A transfer that ends after the truncation would leave good copies."""
+    copies = list(map(list_copies, cluster.origins))
+    time.sleep(2)
+    is_complete = all(count_missing_blobs(cluster, origin) == 0 for origin in cluster.origins)
+    return is_complete and all(copies) and copies == list(map(list_copies, cluster.origins))
 
 
 @pytest.mark.bug("L55")
@@ -54,11 +65,10 @@ def test_publish_misses_unannounced_loss():
         source = cluster.directory / "source"
         write_files(source, files)
         run_checked(cluster, "publish", source)
-        require_condition(wait_until(lambda: all(map(list_packs, cluster.origins)), 30), "an origin lacks the pack")
-        time.sleep(2)
+        require_condition(wait_until(lambda: has_replication_ended(cluster), 90), "an origin lacks blobs")
         cluster.kill_node(last)
         for origin in cluster.origins:
-            for path in list_packs(origin):
+            for path in list_copies(origin):
                 path.write_bytes(b"")
         proxies[first["name"], last["name"]].delay = 0.1
         outbound_proxies = [proxies[last["name"], peer["name"]] for peer in (first, second)]
@@ -86,9 +96,14 @@ def test_publish_misses_unannounced_loss():
         if "--stop" in ARGUMENTS:
             cluster.kill_node(last)
         output = run_checked(cluster, "publish", source, config=cluster.create_admin_config([first])).output
-        if restores_links and "--many" in ARGUMENTS and f"uploaded {file_count} blobs" in output:
+        # After a refused commit, a publish sends again what its origin has not received yet, and counts that twice.
+        uploaded_count = int(match[1]) if (match := re.search(r"uploaded (\d+) blobs", output)) else 0
+        has_uploaded_all = uploaded_count == file_count or (
+            uploaded_count > file_count and wait_until(lambda: count_missing_blobs(cluster, first) == 0, 90)
+        )
+        if restores_links and "--many" in ARGUMENTS and has_uploaded_all:
             cluster.wait_until_ready(last)
         statuses = collections.Counter(status for status, _ in fetch_responses(cluster, list(files)[:16], timeout=10))
-    assert f"uploaded {len(files)} blobs" in output and set(statuses) == {200}, (
+    assert has_uploaded_all and set(statuses) == {200}, (
         f"missing blobs by origin: {missing_counts}; publish exited with 0: {output}; statuses: {dict(statuses)}"
     )
