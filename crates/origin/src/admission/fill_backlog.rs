@@ -82,7 +82,8 @@ impl EdgeShare {
         now: Instant,
     ) -> Duration {
         let mut uplink_delay = self.get_fill_delay(is_bulk, counts_first_fills, now);
-        if uplink_delay.is_zero() && queue_delay.is_zero() {
+        // Content that has left the origins is probably cached, so only a shortage of the uplink refuses it.
+        if uplink_delay.is_zero() && (queue_delay.is_zero() || !counts_first_fills) {
             return Duration::ZERO;
         }
         let (budgets, _) = self.lock_budgets();
@@ -136,12 +137,12 @@ mod tests {
             [false, false, false, true].map(|is_refill| edge.register_fill(unit, is_refill));
         assert_eq!(
             [estimate_seconds(true, 8), estimate_seconds(false, 8)],
-            [8, 2]
+            [8, 0]
         );
-        assert_eq!(estimate_seconds(false, 0), 0);
         let mut refill = pin!(edge.acquire_for_fill(1 << 20, unit.is_bulk(), true, now));
         assert!(futures::poll!(&mut refill).is_pending());
         assert_eq!(estimate_seconds(false, 0), 2);
+        assert_eq!(estimate_seconds(false, 8), 4);
         assert!(edge.is_blob_being_filled(blob));
         drop(fills);
         assert!(!edge.is_blob_being_filled(blob));
