@@ -4,8 +4,8 @@ use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex};
 
-/// For all uploads at one origin. One publish uses up to 640 MiB.
-const MEMORY_SIZE: u64 = 1 << 30;
+/// For all uploads at one origin. One publish uses up to 640 MiB, and two with blobs of 64 MiB use 1 GiB.
+const MEMORY_SIZE: u64 = 1280 << 20;
 /// A credential may hold at most this multiple of the unused memory, so one alone gets 4/5.
 const SHARE_FACTOR: u64 = 4;
 /// An upload that waits holds up the others on its connection, so it is soon sent to another origin.
@@ -83,7 +83,7 @@ mod tests {
                 has_room.then(|| memory.reserve_memory(&credential.into(), SIZE).unwrap())
             }))
         });
-        assert_eq!(permits.each_ref().map(Vec::len), [51, 10, 2]);
+        assert_eq!(permits.each_ref().map(Vec::len), [64, 12, 3]);
         std::thread::scope(|scope| {
             scope.spawn(|| memory.reserve_memory(&"second".into(), SIZE).unwrap());
             permits[0].clear();
