@@ -305,7 +305,7 @@ impl HeartbeatSender {
     }
 
     async fn send_heartbeats(self: Arc<Self>, origin: Endpoint) {
-        let mut source_guard = None;
+        let (mut source_guard, mut source_request) = (None, None);
         let (mut is_failing, mut is_periodic) = (false, false);
         loop {
             if source_guard.is_none() && !is_failing {
@@ -333,10 +333,25 @@ impl HeartbeatSender {
             let is_starting =
                 self.start_time.elapsed() < START_UP_TIME && (is_failing || source_guard.is_some());
             is_periodic = !is_starting;
-            if is_starting {
-                sleep(START_UP_INTERVAL).await;
-            } else {
-                self.wait_for_next_heartbeat(&origin).await;
+            let delay = async {
+                match is_starting {
+                    true => sleep(START_UP_INTERVAL).await,
+                    false => self.wait_for_next_heartbeat(&origin).await,
+                }
+            };
+            let has_snapshot = self.state.membership.lock().cursor != Cursor::default();
+            if has_snapshot || is_failing || source_guard.is_some() {
+                source_request = None;
+                delay.await;
+                continue;
+            }
+            // An origin without a quorum fails only the request for the first snapshot. The lock is
+            // fair, so it is asked again only after the other contacts.
+            let request =
+                source_request.get_or_insert_with(|| Box::pin(self.membership_source.lock()));
+            tokio::select! {
+                guard = request => (source_guard, source_request, is_periodic) = (Some(guard), None, false),
+                () = delay => {}
             }
         }
     }

@@ -21,7 +21,7 @@ from regressions.support.waiting import wait_until
 EDGE_COUNT, RESTART_COUNT = 8, 3
 
 
-@pytest.mark.bug("H1303", xfail=True)
+@pytest.mark.bug("H1303")
 def test_cut_off_origin_delays_edge_start():
     with FleetCluster(3, EDGE_COUNT, origin_settings=["admission.uplink_megabits_per_second=2500"]) as cluster:
         leader = cluster.find_leader()
