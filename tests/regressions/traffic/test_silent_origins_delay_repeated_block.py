@@ -28,7 +28,7 @@ def measure_delay(cluster, command, network):
     return measure_wait_time(lambda: cluster.sum_metrics(edge, "edge_blocked_networks") == expected_count, 60, 0.02)
 
 
-@pytest.mark.bug("B1300", xfail=True)
+@pytest.mark.bug("B1300")
 def test_silent_origins_delay_repeated_block():
     with FleetCluster(8, 1, origin_settings=["admission.uplink_megabits_per_second=2500"]) as cluster:
 

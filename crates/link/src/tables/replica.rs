@@ -55,8 +55,9 @@ pub(super) struct Replica {
     table: Arc<dyn Table>,
     /// Notifies after each update. False until the copy has equaled an origin's table.
     pub is_loaded: watch::Sender<bool>,
-    /// By version. Each origin that is being asked, or waits for its turn, has a reference.
-    fetch_counts: Mutex<HashMap<u64, Weak<FetchCount>>>,
+    /// By the arguments of [`Self::wait_for_turn`]. Each origin that is being asked, or waits for its
+    /// turn, has a reference.
+    fetch_counts: Mutex<HashMap<(u64, bool), Weak<FetchCount>>>,
 }
 
 /// Of the fetches in progress for one version.
@@ -93,11 +94,13 @@ impl Replica {
         };
         let has_version = |version: Option<u64>| version.is_some_and(|v| self.table.has_version(v));
         let (mut updates, mut retry_delay) = (self.is_loaded.subscribe(), MIN_RETRY_DELAY);
+        let mut previous_version = None;
         let _ = announcements.changed().await;
         while announcements.has_changed().is_ok() {
             let (mut version, mut is_fetched) = (select_version(&mut announcements), false);
             if !has_version(version) {
-                let _turn = self.wait_for_turn(version).await;
+                let is_repeated = version == previous_version && *self.is_loaded.borrow();
+                let _turn = self.wait_for_turn(version, is_repeated).await;
                 version = select_version(&mut announcements);
                 if !has_version(version) {
                     match self.table.fetch_update(client, origin).await {
@@ -107,6 +110,7 @@ impl Replica {
                     }
                 }
             }
+            previous_version = version;
             updates.mark_unchanged();
             if has_version(version) || version.is_none() && is_fetched {
                 (self.is_loaded).send_if_modified(|is_loaded| !std::mem::replace(is_loaded, true));
@@ -133,11 +137,14 @@ impl Replica {
 
     /// All origins announce a change at the same time, and one fetch is usually enough. Returns when no
     /// other is in progress for `version`, or after this caller's hedge delay.
-    async fn wait_for_turn(&self, version: Option<u64>) -> Option<Turn> {
+    ///
+    /// Fetches for an earlier announcement (`is_repeated`) are counted separately. Their origins may be
+    /// silent, and must not delay the others when the table returns to `version`.
+    async fn wait_for_turn(&self, version: Option<u64>, is_repeated: bool) -> Option<Turn> {
         let (fetch_count, earlier_count) = {
             let mut counts = self.fetch_counts.lock();
             counts.retain(|_, count| count.strong_count() > 0);
-            let entry = counts.entry(version?).or_default();
+            let entry = counts.entry((version?, is_repeated)).or_default();
             let (earlier_count, count) =
                 (entry.strong_count(), entry.upgrade().unwrap_or_default());
             *entry = Arc::downgrade(&count);
@@ -297,6 +304,18 @@ mod tests {
         announce_version(&table, &origins[1..], 2).await;
         sleep(Duration::from_millis(20)).await;
         assert_eq!(table.version.load(SeqCst), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_origins_do_not_delay_a_return_to_their_version() {
+        let (table, origins) = start_origins(&[&["paused"; 7][..], &["healthy"]].concat());
+        announce_version(&table, &origins, 0).await;
+        announce_version(&table, &origins[7..], 1).await;
+        sleep(2 * COMPARISON_DELAY).await;
+        assert_eq!(table.version.load(SeqCst), 1);
+        announce_version(&table, &origins[7..], 0).await;
+        sleep(Duration::from_millis(20)).await;
+        assert_eq!(table.version.load(SeqCst), 0);
     }
 
     #[tokio::test(start_paused = true)]
