@@ -21,7 +21,7 @@ from regressions.support.fleet_cluster import get_link_port
 BLOCK_COUNT, REQUESTS_PER_BLOCK = 20, 50
 
 
-@pytest.mark.bug("H1302", xfail=True)
+@pytest.mark.bug("H1302")
 def test_origin_addresses_flap_at_edge():
     with DeployedConsensusCluster(3, 1) as cluster:
         (listed_origin, *discovered_origins), (edge,) = cluster.origins, cluster.edges

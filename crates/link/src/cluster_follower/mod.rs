@@ -109,6 +109,16 @@ impl ClusterFollower {
         (self.state).send_if_modified(|state| state.announced_versions.remove(name).is_some());
     }
 
+    /// A discovered origin keeps its address for as long as it answers there.
+    pub(crate) fn record_reachability(&self, origin: &Endpoint, is_reachable: bool) {
+        self.state.send_if_modified(|state| {
+            if is_reachable {
+                state.retain_address(origin);
+            }
+            !is_reachable && state.release_address(&origin.name)
+        });
+    }
+
     /// Announces `version`, if any, again at each new checkpoint, which its origin may not satisfy.
     /// Never returns.
     pub(crate) async fn watch_announced_version(&self, name: &str, version: Option<u64>) {
@@ -192,6 +202,7 @@ impl ClusterFollower {
                 result = client.invoke(PollCluster, &origin, &query) => result,
                 () = self.wait_for_other_cluster(identity) => continue,
             };
+            self.record_reachability(&origin, result.is_ok());
             // An origin without a quorum announces its last version to every edge.
             failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
             if failure_count > 1 && announcement.is_some() && self.state.borrow().has_report() {

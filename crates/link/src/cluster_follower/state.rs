@@ -69,6 +69,9 @@ pub struct FollowerState {
     /// Whether the configuration lists none of the recorded members, and none has answered since the start.
     may_have_outdated_members: bool,
     discovers_origins: bool,
+    /// The members that answer at an address from a report. Origins may list each other under different
+    /// addresses, so a later report does not replace such an address.
+    reachable_members: Vec<Endpoint>,
     /// The origins whose last report was refused.
     refused_names: BTreeSet<String>,
     /// The origins whose last report preceded the current epoch.
@@ -97,6 +100,7 @@ impl FollowerState {
             record,
             configured_origins: configured,
             discovers_origins,
+            reachable_members: Vec::new(),
             refused_names: BTreeSet::new(),
             unconfirmed_names: BTreeSet::new(),
             record_version: None,
@@ -121,12 +125,33 @@ impl FollowerState {
         (self.unlisted_origins).retain(|origin| self.record.may_be_member(&origin.name));
     }
 
+    /// Follows a reply from `origin`. It does not change [`Self::list_polled_origins`].
+    pub fn retain_address(&mut self, origin: &Endpoint) {
+        if self.record.members.contains(origin) {
+            self.reachable_members =
+                merge_origins(&self.reachable_members, std::slice::from_ref(origin));
+        }
+    }
+
+    /// Lets the record's address for `name` apply. Returns whether an address was retained.
+    pub fn release_address(&mut self, name: &str) -> bool {
+        let members = &mut self.reachable_members;
+        members.extract_if(.., |member| member.name == name).count() > 0
+    }
+
     /// Includes the configured nonmembers, because a cluster that replaces the site may run on them.
     /// A configured address takes precedence.
     pub fn list_polled_origins(&self) -> Vec<Endpoint> {
         let mut origins = merge_origins(&self.configured_origins, &self.unlisted_origins);
         if self.discovers_origins {
-            origins = merge_origins(&origins, &self.record.members);
+            let members = Vec::from_iter(self.record.members.iter().map(|member| {
+                let mut reachable = self.reachable_members.iter();
+                (reachable
+                    .find(|origin| origin.name == member.name)
+                    .unwrap_or(member))
+                .clone()
+            }));
+            origins = merge_origins(&origins, &members);
         }
         origins.retain(|origin| !self.record.revoked_origins.contains(&origin.name));
         origins
@@ -224,6 +249,7 @@ impl FollowerState {
             return ReportOutcome::Outdated;
         }
         if report.mismatch.is_some() {
+            self.release_address(reporter);
             self.refused_names.insert(reporter.into());
             return ReportOutcome::Applied;
         }
@@ -259,6 +285,8 @@ impl FollowerState {
             self.record_version = Some(report.version);
             self.may_have_outdated_members = false;
             self.forget_unlisted_nonmembers();
+            (self.reachable_members)
+                .retain(|member| !is_replaced && self.record.has_member(&member.name));
             let polled = self.list_polled_origins();
             former_members.retain(|origin| !polled.contains(origin));
             self.former_members.append(&mut former_members);
@@ -331,6 +359,28 @@ mod tests {
         assert_eq!(state.list_polled_origins(), create_endpoints("ab"));
         poll_origin(&mut state, "a", "ac", create_checkpoint(1, 5, 5));
         assert_eq!(state.list_polled_origins(), create_endpoints("abc"));
+    }
+
+    #[test]
+    fn discovered_address_is_kept_until_it_fails_or_the_cluster_is_replaced() {
+        let (mut state, site) = (create_state("a"), create_checkpoint(1, 0, 0));
+        let report_address = |state: &mut FollowerState, address: &str, checkpoint| {
+            let expected = state.record.get_expected_cluster();
+            let mut report = create_report(expected, "ab", Some(checkpoint));
+            report.members[1].address = address.into();
+            state.apply_report("a", expected, report);
+            state.list_polled_origins().remove(1)
+        };
+        poll_origin(&mut state, "a", "ab", site);
+        let first = report_address(&mut state, "first", site);
+        state.retain_address(&first);
+        assert_eq!(report_address(&mut state, "second", site), first);
+        assert!(state.release_address("b"));
+        let second = state.list_polled_origins().remove(1);
+        assert_eq!(second.address, "second");
+        state.retain_address(&second);
+        let replacement = create_checkpoint(1, 5, 5);
+        assert_eq!(report_address(&mut state, "first", replacement), first);
     }
 
     #[test]

@@ -181,6 +181,9 @@ impl TableFollower {
         let poll = (self.client).invoke_silently(PollTables, origin, &query, silence);
         let result = timeout(PollTables::ROUTE.limits.timeout, poll).await;
         state.known_versions = None;
+        let is_reachable = (result.as_ref())
+            .is_ok_and(|reply| reply.as_ref().err().is_none_or(Error::is_unknown_route));
+        self.cluster.record_reachability(origin, is_reachable);
         match result {
             Ok(Ok(versions)) => {
                 (state.known_versions, state.was_forbidden) = (Some(versions), false);
