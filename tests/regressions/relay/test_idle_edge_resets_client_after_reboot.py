@@ -36,7 +36,7 @@ def reboot_origins(cluster):
     start_origins(cluster)
 
 
-@pytest.mark.bug("H1301", xfail=True)
+@pytest.mark.bug("H1301")
 def test_idle_edge_resets_client_after_reboot():
     with DeployedConsensusCluster(3, 3) as cluster:
 

@@ -144,8 +144,8 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
 
     /// Moves the link's unanswered connections and its downloads to other links. The rest finish their queues.
     pub fn remove_link(&mut self, link_index: usize, now: Instant) {
-        self.opening
-            .record_departure(&self.links.remove(link_index), now);
+        let link = self.links.remove(link_index);
+        self.opening.record_departure(&link, now);
         for index in self.find_connections(link_index) {
             self.connections[index].route = None;
             if self.connections[index].download.is_some() {
@@ -154,7 +154,11 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             if !matches!(self.connections[index].phase, Phase::Opening { .. }) {
                 self.finish_connection(index, now);
             } else if !self.open_route(index, LinkHealth::Unresponsive, None, now) {
-                self.close_connection(index, Outcome::Refused);
+                // An origin that was silent or stopping is not expected to accept a new link.
+                match link.is_accepting() {
+                    true => self.opening.wait_for_reconnection(now),
+                    false => self.close_connection(index, Outcome::Refused),
+                }
             }
         }
         self.update_downloads(now);

@@ -22,6 +22,9 @@ use crate::{
 const VALID_ORIGIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// The same after the worker's start, when it has not heard from every origin.
 const FIRST_LINKS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an unanswered client waits for a new link after its own was closed. An idle link learns of
+/// its origin's reboot only from that client's handshake.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Opening {
@@ -31,6 +34,8 @@ pub(super) struct Opening {
     departures: Vec<(HostExpiry, Instant)>,
     /// When [`Engine::open_waiting_connections`] is due.
     pub retry_time: Option<Instant>,
+    /// Until then, waiting connections are kept even if no link takes them.
+    reconnection_deadline: Instant,
 }
 
 impl Opening {
@@ -40,6 +45,7 @@ impl Opening {
             surge_detector: SurgeDetector::new(now),
             departures: vec![(HostExpiry::default(), now + FIRST_LINKS_TIMEOUT)],
             retry_time: None,
+            reconnection_deadline: now,
         }
     }
 
@@ -49,6 +55,12 @@ impl Opening {
             (self.departures).retain(|(expiry, time)| now < *time && *expiry != link.host_expiry);
             (self.departures).push((link.host_expiry.clone(), now + VALID_ORIGIN_TIMEOUT));
         }
+    }
+
+    /// Call it for an unanswered connection that has lost its link, and that no other link takes.
+    pub fn wait_for_reconnection(&mut self, now: Instant) {
+        self.reconnection_deadline = now + RECONNECTION_TIMEOUT;
+        self.retry_time.get_or_insert(now + RETRY_INTERVAL);
     }
 
     fn expects_valid_origin(&self, server_name: &str, now: Instant) -> bool {
@@ -125,7 +137,12 @@ impl<Socket: ClientSocket, Source: ContentSource> Engine<Socket, Source> {
             matches!(connection.phase, Phase::Opening { .. }) && connection.route.is_none()
         });
         for index in Vec::from_iter(connections.map(|(index, _)| index)) {
-            if !self.open_route(index, LinkHealth::Unresponsive, None, now) {
+            if self.open_route(index, LinkHealth::Unresponsive, None, now) {
+                continue;
+            }
+            if now < self.opening.reconnection_deadline {
+                self.opening.retry_time.get_or_insert(now + RETRY_INTERVAL);
+            } else {
                 self.close_connection(index, Outcome::Refused);
             }
         }
