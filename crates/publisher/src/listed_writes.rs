@@ -26,6 +26,8 @@ pub(super) struct ListedWrites {
     /// The listed paths, the hard links of updated files, and what the job has written in generations that a restore
     /// has lost.
     written: BTreeSet<CatalogPath>,
+    /// Those of `written` that a restore has lost.
+    pub lost_paths: BTreeSet<CatalogPath>,
     /// The entries that rollbacks have replaced since the job's last publish.
     reverted: HashMap<CatalogPath, Vec<Entry>>,
     /// rsync does not list the content of a directory that becomes public.
@@ -77,17 +79,18 @@ impl Planner<'_> {
                 reverted.remove(path);
             }
         }
-        lost.extend(list.written.iter().cloned());
+        let mut written = &lost | &list.written;
         let linked = source.find_unlisted_links(&itemized.updated_files, list);
         if !linked.is_empty() {
             let files = Vec::from_iter(linked.into_iter().map(|(_, metadata)| metadata));
-            lost.extend(source.list_links(&files).map_err(PublishError::Local)?);
+            written.extend(source.list_links(&files).map_err(PublishError::Local)?);
         }
         let replaced_files = Vec::from_iter(itemized.replaced_files.iter().cloned());
         let entries = (self.session.get_entries(self.generation, &replaced_files)).await?;
         let replaced_blobs = (entries.iter().flatten()).filter_map(|entry| entry.content.as_blob());
         Ok(ListedWrites {
-            written: lost,
+            written,
+            lost_paths: lost,
             reverted,
             directories_with_new_mode: itemized.directories_with_new_mode.clone(),
             replaced_blobs: replaced_blobs.copied().collect(),

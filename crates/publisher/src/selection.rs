@@ -211,10 +211,15 @@ impl Lists {
     }
 
     /// Call it for each attempt that compares the whole source. It names the files that `plan` writes beyond the lists.
-    pub fn record_unlisted_writes(&mut self, planner: Planner<'_>, plan: &Plan) {
+    pub fn record_unlisted_writes(
+        &mut self,
+        planner: Planner<'_>,
+        plan: &Plan,
+        unmarked: Option<&ListedDeletions>,
+    ) {
         let listed = &mut self.listed_paths.written;
         let puts = (plan.changes.iter()).filter(|change| change.get_entry().is_some());
-        let paths = ListedPaths {
+        let mut paths = ListedPaths {
             written: Vec::from_iter(
                 (puts.filter_map(Change::get_path))
                     .filter(|path| listed.binary_search(path).is_err())
@@ -226,6 +231,9 @@ impl Lists {
             (self.log.as_ref()).filter(|_| !self.is_dry_run && !paths.written.is_empty())
         {
             listed.extend(paths.written.iter().cloned());
+            // This attempt may fail. The next finds a lost path only by the number of its lost commit.
+            (paths.written)
+                .retain(|path| !unmarked.is_some_and(|own| own.writes.lost_paths.contains(path)));
             // If the command dies just after its commit, the next has the same list but no longer finds these.
             let _ = log.append_record(planner.generation + 1, paths);
         }

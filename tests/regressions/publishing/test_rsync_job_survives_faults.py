@@ -2,7 +2,8 @@
 
 Between such runs, the job loses its connection, gets a signal or loses the end of its list, and the operator rolls back,
 removes a path or restores a backup. Without marks, the first run after an interruption may instead name what it leaves
-out, and the operator then runs the full publish that it advises. RSYNC_JOB_SEED and RSYNC_JOB_STEPS choose another run.
+out, and the operator then runs the full publish that it advises. So may the first run after a rollback or a restore
+has undone that publish, which is in no list. RSYNC_JOB_SEED and RSYNC_JOB_STEPS choose another run.
 """
 
 import collections
@@ -49,7 +50,7 @@ class Scenario:
         self.proxy = TruncatingProxy(start_rsync_daemon(cluster, self.upstream, cluster.directory / "rsyncd.conf"))
         self.job = RsyncJob(cluster, f"rsync://127.0.0.1:{self.proxy.port}/debian/", "--unmarked" not in ARGUMENTS)
         self.change_count, self.generations, self.counts, self.duration = 0, [], collections.Counter(), 0.0
-        self.was_interrupted = False
+        self.has_unlisted_changes, self.full_publish_generation = False, 0
         self.publish_options = ["--max-delete=10000", "--delete-after=1s"]
 
     def change_upstream(self):
@@ -76,7 +77,7 @@ class Scenario:
         process.communicate(timeout=280)
         self.proxy.cut_count = 0
         self.counts["interrupted"] += process.returncode != 0
-        self.was_interrupted = True
+        self.has_unlisted_changes = True
         if fault == "power loss":
             synced_list = previous_list + b"# begin\n"
             if "--unmarked" in ARGUMENTS:
@@ -90,6 +91,7 @@ class Scenario:
         if fault == "rollback":
             options = self.generator.choice([[], ["--delete-after=1s"], ["--delete-after=1h"]])
             target = self.generator.choice(self.generations[-4:])
+            self.has_unlisted_changes |= target < self.full_publish_generation
             run_checked(cluster, "rollback", target, "--prefix=/debian", "--include-private", "--hold", *options)
             if self.generator.random() < 0.3:
                 self.change_upstream()
@@ -103,6 +105,7 @@ class Scenario:
         elif fault == "restore":
             restore_site(cluster, cluster.directory / "backup")
             self.generations = [get_generation(cluster)]
+            self.has_unlisted_changes |= self.full_publish_generation > 0
         else:
             self.interrupt_job(fault)
 
@@ -113,10 +116,11 @@ class Scenario:
         self.duration = time.monotonic() - start_time
         assert process.returncode == 0, output
         self.counts["full" if FULL_COMPARISON_MESSAGE in output else "listed"] += 1
-        if self.was_interrupted and "--unmarked" in ARGUMENTS and "run a full publish" in output:
+        if self.has_unlisted_changes and "--unmarked" in ARGUMENTS and "run a full publish" in output:
             self.counts["advised"] += 1
             run_checked(self.cluster, "publish", self.job.source, "--prefix=/debian", *self.publish_options)
-        self.was_interrupted = False
+            self.full_publish_generation = get_generation(self.cluster)
+        self.has_unlisted_changes = False
         self.generations.append(get_generation(self.cluster))
         return output
 

@@ -144,6 +144,25 @@ def test_unmarked_list_repeats_only_its_own_writes(deployed_cluster, tmp_path):
     assert [fetch_when_available(cluster, f"/debian/{path}")[2] for path in ("README", "patched")] == [b"local"] * 2
 
 
+@pytest.mark.bug("W1453")
+def test_failed_run_after_restore_forgets_lost_writes(deployed_cluster, tmp_path):
+    """The first run after a restore fails at a hold. The next repeated no lost write. --control has no failed run."""
+    cluster, job = deployed_cluster, RsyncJob(deployed_cluster, f"{tmp_path}/", has_marks=False)
+    write_files(tmp_path, {"index": b"1"})
+    run_job(job)
+    run_checked(cluster, "backup", cluster.directory / "backup")
+    write_files(tmp_path, {"package": b"package"})
+    run_job(job)
+    restore_site(cluster, cluster.directory / "backup")
+    run_checked(cluster, "hold", "/debian")
+    if not IS_CONTROL:
+        exit_code, output = job.run()
+        require_condition(exit_code == 1, output)
+    run_checked(cluster, "hold", "--release", "/debian")
+    run_job(job)
+    assert fetch_when_available(cluster, "/debian/package")[0] == 200
+
+
 @pytest.mark.bug("W905", "--interrupted")
 def test_unmarked_list_names_what_rsync_has_not_printed(deployed_cluster, tmp_path):
     """Such changes cannot be told from local files. Every run names them, until the full publish that it advises."""

@@ -296,7 +296,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         if let Some(lists) = &mut lists {
             lists.record_deletions(&plan, is_partial);
             if !is_partial {
-                lists.record_unlisted_writes(planner, &plan);
+                lists.record_unlisted_writes(planner, &plan, listed_deletions.as_ref());
             }
         }
         // --max-delete confirms that a mount is gone.
