@@ -114,7 +114,7 @@ the longest stall is 4.9 s (target 5 s), and the origins send 1.00 copies of the
 **Question.** Do the changes to fills end the long stalls at 1,000 cold edges, and do those to admission and reserves save the downloads that two outages lost at 500,000?
 One machine runs neither 1,000 edges with their own cores nor 5 Tbit/s of tags, so both runs repeat those of release 0.5.0 on separate machines.
 
-Both ran once, with commit d82f4624 without link-time optimization. The CPU's model was not recorded; machines that were borrowed minutes later were Zen 4.
+Both ran once, with commit d82f4624 without link-time optimization. The CPU's model was not recorded; those of the next run, minutes later, were Zen 4.
 
 | 1,000 cold edges | Release 0.5.0, 8 origins | Commit 26237184, 32 origins, Zen 4 | Commit d82f4624, 8 origins |
 |---|---|---|---|
