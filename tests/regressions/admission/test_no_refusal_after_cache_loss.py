@@ -10,7 +10,6 @@ however long that queue is, and each admitted response renews the exemption.
 
 import asyncio
 import collections
-import shutil
 import time
 from pathlib import Path
 
@@ -18,6 +17,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import KIB, MIB, Cluster, create_content
+from regressions.support.disks import remove_live_directory
 from regressions.support.http_client import Connection, fetch_paths
 
 CAP_MEGABITS, PACKAGE_SIZE, MAX_STALL = 100, 1536 * KIB, 10
@@ -57,7 +57,7 @@ def test_no_refusal_after_cache_loss():
         for _ in range(2):
             outcomes = asyncio.run(fetch_paths(cluster, edge, files, files, connection_count=2, depth=1))
             require_condition(outcomes == {"ok": len(files)}, f"the first downloads gave {outcomes}")
-        shutil.rmtree(Path(edge["data_directory"], "cache"))
+        remove_live_directory(Path(edge["data_directory"], "cache"))
         if IS_CONTROL:
             cluster.kill_node(edge)
             cluster.start_node(edge)

@@ -14,6 +14,7 @@ import pytest
 
 from regressions.support.cluster import Cluster, create_content, get_spare_port
 from regressions.support.commands import get_cluster_status, run_checked
+from regressions.support.disks import read_live_file
 from regressions.support.http_client import fetch_path
 from regressions.support.waiting import wait_until
 
@@ -101,7 +102,7 @@ def test_joined_edge_serves_with_a_key_that_the_site_never_had():
         assert key_path.stat().st_mode & 0o777 == 0o600
         key_line = key_path.read_bytes().splitlines()[2]
         site_files = [path for path in (cluster.directory / "state").rglob("*") if path.is_file()]
-        assert not [path for path in site_files if key_line in path.read_bytes()]
+        assert not [path for path in site_files if key_line in read_live_file(path)]
 
         edge = start_joined_edge(cluster, "partner")
         assert fetch_path(cluster, "/file", edge=edge)[2] == content

@@ -10,7 +10,6 @@ keeps all its blocks until its last record is evicted. --control omits the delet
 import asyncio
 import contextlib
 import os
-import shutil
 import time
 from pathlib import Path
 
@@ -18,6 +17,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.disks import remove_live_directory
 from regressions.support.http_client import fetch_paths
 
 DISK_SIZE = 256 * MIB
@@ -59,7 +59,7 @@ def test_deleted_cache_keeps_its_space():
         time.sleep(max(0, start_time + 126 - time.monotonic()))
         download_paths(old_files)
         if not IS_CONTROL:
-            shutil.rmtree(Path(edge["data_directory"]) / "cache")
+            remove_live_directory(Path(edge["data_directory"]) / "cache")
         for path in new_files:
             download_paths([path, path, *popular_paths])
         time.sleep(6)

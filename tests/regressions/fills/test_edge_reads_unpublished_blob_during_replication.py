@@ -18,6 +18,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import MIB, Cluster, create_content, write_files
+from regressions.support.disks import read_live_file
 from regressions.support.fill_client import FillConnection
 from regressions.support.http_client import fetch_responses
 from regressions.support.waiting import measure_wait_time
@@ -51,7 +52,7 @@ def test_edge_reads_unpublished_blob_during_replication():
         def is_replicated():
             directories = [Path(origin["data_directory"]) for origin in cluster.origins]
             packs = [path for directory in directories for path in directory.glob("blobs/packs/*")]
-            return sum(files["advisory-0.txt"] in path.read_bytes() for path in packs) > len(cluster.origins) // 2
+            return sum(files["advisory-0.txt"] in read_live_file(path) for path in packs) > len(cluster.origins) // 2
 
         # The copies compete with the image for the link, so the requests continue until a majority has the file.
         has_leaked = measure_wait_time(lambda: is_readable(files["advisory-0.txt"]), 25, 0.1) is not None

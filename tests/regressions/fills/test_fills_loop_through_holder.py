@@ -10,7 +10,6 @@ Got: the holder and the owner wait for each other until a hedge. That takes 2 to
 
 import asyncio
 import os
-import shutil
 import time
 from pathlib import Path
 
@@ -18,6 +17,7 @@ import pytest
 
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import KIB, Cluster, create_content
+from regressions.support.disks import remove_live_directory
 from regressions.support.http_client import fetch_paths
 
 MAX_DURATION, TIME_LIMIT = 1.5, 90
@@ -41,7 +41,7 @@ def test_fills_loop_through_holder():
             download_file(cluster, holder, path)
         time.sleep(2)
         if IS_CONTROL:
-            shutil.rmtree(cache_directory)
+            remove_live_directory(cache_directory)
         require_condition(cluster.restart_node(holder).returncode == 0, "the restart failed")
         time.sleep(2)
         if "--corrupt" in ARGUMENTS:
@@ -50,7 +50,7 @@ def test_fills_loop_through_holder():
                 os.truncate(pack, 16 * KIB)
                 os.truncate(pack, size)
         elif not IS_CONTROL:
-            shutil.rmtree(cache_directory)
+            remove_live_directory(cache_directory)
         durations = []
         for index, path in enumerate(files):
             if sum(durations) < TIME_LIMIT:

@@ -5,7 +5,6 @@ Bug: every file answers 503, but `status` says that clients can download, and ad
 `--control` leaves the directory in place.
 """
 
-import shutil
 import time
 from pathlib import Path
 
@@ -13,6 +12,7 @@ import pytest
 
 from regressions.support.case import IS_CONTROL, log_line
 from regressions.support.cluster import MIB, Cluster, create_content
+from regressions.support.disks import remove_live_directory
 from regressions.support.http_client import fetch_responses
 
 
@@ -22,7 +22,7 @@ def test_status_hides_detached_store():
     with Cluster() as cluster:
         cluster.publish_files(files)
         if not IS_CONTROL:
-            shutil.rmtree(Path(cluster.origins[0]["data_directory"], "blobs"))
+            remove_live_directory(Path(cluster.origins[0]["data_directory"], "blobs"))
         time.sleep(12)
         output = cluster.run_command("status").output
         statuses = {status for status, _ in fetch_responses(cluster, files)}

@@ -7,14 +7,13 @@ Got: every audit fails on the directory, `splitkey_origin_missing_blobs` stays 0
 --control deletes only the file.
 """
 
-import shutil
 import time
 
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import Cluster, create_content
-from regressions.support.disks import get_blob_path
+from regressions.support.disks import get_blob_path, remove_live_directory
 from regressions.support.waiting import measure_wait_time
 
 
@@ -26,7 +25,7 @@ def test_missing_shard_directory_stops_repair():
         blob_path = get_blob_path(origin, content)
         require_condition(measure_wait_time(blob_path.exists, 20, interval=0.02) is not None, "the origin has the file")
         time.sleep(1)
-        blob_path.unlink() if IS_CONTROL else shutil.rmtree(blob_path.parent)
+        blob_path.unlink() if IS_CONTROL else remove_live_directory(blob_path.parent)
         duration = measure_wait_time(blob_path.exists, 40, interval=0.02)
         assert duration is not None, (
             f"seconds until the repair: {duration}; splitkey_origin_missing_blobs: {cluster.sum_metrics(origin, 'origin_missing_blobs')}"

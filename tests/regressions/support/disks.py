@@ -1,6 +1,7 @@
 """Stored blobs, their corruption, and file systems on loop devices."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import re
@@ -16,15 +17,31 @@ from regressions.support.cluster import KIB, MIB
 from regressions.support.waiting import measure_wait_time, wait_until
 
 
+def read_live_file(path):
+    """Returns no bytes if a running node has deleted `path` since it was listed."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return b""
+
+
+def list_packs_with(edge, content):
+    """Returns the packs of the cache of `edge` that contain `content`."""
+    return [path for path in Path(edge["data_directory"]).glob("cache/packs/*") if content in read_live_file(path)]
+
+
 def is_on_disk(edge, content):
     """Returns whether a pack of the cache of `edge` contains the first 4 KiB of `content`."""
-    for path in Path(edge["data_directory"]).glob("cache/packs/*"):
+    return bool(list_packs_with(edge, content[:4096]))
+
+
+def remove_live_directory(path):
+    """Deletes a directory in which a running node may create or delete files meanwhile."""
+    while True:
         try:
-            if content[:4096] in path.read_bytes():
-                return True
-        except FileNotFoundError:
-            pass
-    return False
+            return shutil.rmtree(path)
+        except OSError as error:
+            if error.errno not in (errno.ENOTEMPTY, errno.ENOENT) or not os.path.exists(path):
+                raise
 
 
 def create_loop_disk(directory, size, **options):

@@ -14,6 +14,7 @@ import pytest
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import Cluster, create_content, start_wrapped_node
 from regressions.support.commands import run_checked
+from regressions.support.disks import read_live_file
 from regressions.support.http_client import fetch_responses
 from regressions.support.waiting import measure_wait_time
 
@@ -30,7 +31,7 @@ def test_takedown_keeps_unreadable_pack():
 
         def find_packs():
             packs = Path(origin["data_directory"]).glob("blobs/packs/*")
-            return [path for path in packs if files["/0.key"] in path.read_bytes()]
+            return [path for path in packs if files["/0.key"] in read_live_file(path)]
 
         cluster.publish_files(files)
         cluster.kill_node(origin)

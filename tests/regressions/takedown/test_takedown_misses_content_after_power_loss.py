@@ -11,13 +11,12 @@ import asyncio
 import shutil
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import create_content
-from regressions.support.disks import is_on_disk
+from regressions.support.disks import is_on_disk, list_packs_with
 from regressions.support.http_client import fetch_paths
 from regressions.support.waiting import measure_wait_time
 
@@ -67,10 +66,7 @@ def test_takedown_misses_content_after_power_loss(cluster):
         require_condition(is_on_disk(edge, files["/older.deb"]), "the synced file is not on the disk")
         result = cluster.run_command("takedown", "/leaked.key")
         require_condition(result.returncode == 0, result.output)
-        is_deleted = lambda: (
-            not any(files["/leaked.key"] in pack.read_bytes() for pack in Path(data_directory).glob("cache/packs/*"))
-        )
-        delay = measure_wait_time(is_deleted, TIMEOUT, interval=0.1)
+        delay = measure_wait_time(lambda: not list_packs_with(edge, files["/leaked.key"]), TIMEOUT, interval=0.1)
     finally:
         cluster.kill_node(edge)
         subprocess.run(["umount", data_directory], check=False)

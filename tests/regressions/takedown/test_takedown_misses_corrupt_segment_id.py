@@ -14,7 +14,7 @@ import pytest
 from regressions.support.case import ARGUMENTS, IS_CONTROL, require_condition
 from regressions.support.cluster import BINARY, Cluster, create_content, get_release_binary
 from regressions.support.commands import run_checked, upgrade_stopped_site
-from regressions.support.disks import flip_bit, is_on_disk
+from regressions.support.disks import flip_bit, is_on_disk, read_live_file
 from regressions.support.http_client import fetch_paths
 from regressions.support.waiting import measure_wait_time
 
@@ -33,7 +33,7 @@ def test_takedown_misses_corrupt_segment_id():
         return [
             (path, index * SLOT.size)
             for path in Path(edge["data_directory"]).glob("cache/packs/*")
-            for index, slot in enumerate(SLOT.iter_unpack(path.read_bytes()[: SLOT_COUNT * SLOT.size]))
+            for index, slot in enumerate(SLOT.iter_unpack(read_live_file(path)[: SLOT_COUNT * SLOT.size]))
             if any(slot)
         ]
 

@@ -6,12 +6,12 @@ Got: it drops the record from its index, ignores the failed open(2), and the con
 """
 
 import time
-from pathlib import Path
 
 import pytest
 
 from regressions.support.case import IS_CONTROL, log_line, require_condition
 from regressions.support.cluster import create_content
+from regressions.support.disks import list_packs_with
 from regressions.support.fault_cluster import FaultCluster
 from regressions.support.waiting import wait_until
 
@@ -24,9 +24,7 @@ def test_takedown_skipped_without_file_descriptors():
         edge, content = cluster.edges[0], create_content("leak", 100_000)
 
         def list_copies():
-            return [
-                path.name for path in Path(edge["config"]).parent.rglob("*.pack") if content[:4096] in path.read_bytes()
-            ]
+            return list_packs_with(edge, content[:4096])
 
         cluster.publish_files({"/leak": content})
         require_condition(

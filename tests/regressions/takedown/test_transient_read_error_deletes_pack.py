@@ -13,7 +13,7 @@ import pytest
 from regressions.support.case import IS_CONTROL, require_condition
 from regressions.support.cluster import Cluster, create_content
 from regressions.support.commands import run_checked
-from regressions.support.disks import get_blob_path
+from regressions.support.disks import get_blob_path, read_live_file
 from regressions.support.http_client import fetch_responses
 from regressions.support.waiting import wait_until
 
@@ -28,7 +28,7 @@ def test_transient_read_error_deletes_pack():
         run_checked(cluster, "takedown", "/withdrawn")
         cluster.publish_files(files)
         packs = Path(origin["data_directory"]).glob("blobs/packs/*")
-        [pack] = [path for path in packs if files["/0"] in path.read_bytes()]
+        [pack] = [path for path in packs if files["/0"] in read_live_file(path)]
         trace_path, shard_directory = cluster.directory / "trace", get_blob_path(origin, b"hello\n").parent
         options = ["-f", "-qq", "-o", trace_path, f"-P{pack}", f"-P{shard_directory}"]
         options += ["-e", "inject=getdents64:delay_enter=2s"]
