@@ -44,7 +44,8 @@ def test_slow_origin_keeps_its_clients():
         if fault_name.endswith("disk"):
             install_slow_disk(cluster, origin)
         cluster.publish_files({**files, "/image": image})
-        load = BackgroundLoad(cluster, cluster.edges, files, connection_count=8, interval=0.02, range_fraction=0)
+        # A drain closes the idle connections of clients that repeat requests (H805), which this load does not.
+        load = BackgroundLoad(cluster, cluster.edges, files, interval=0.02, range_fraction=0, is_wget=True)
         require_condition(wait_until(lambda: count_connections() >= 7, 60), "the first origin has the clients")
         download = SlowDownload(cluster, cluster.edges[0], "/image", image)
         if IS_CONTROL:
