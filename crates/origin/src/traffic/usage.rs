@@ -54,6 +54,12 @@ struct ProcessTotals {
     refunded_bytes: u64,
 }
 
+impl ProcessTotals {
+    fn get_net_bytes(&self) -> u64 {
+        self.charged_bytes.saturating_sub(self.refunded_bytes)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct AccountReport {
     account: Account,
@@ -82,7 +88,7 @@ struct Usage {
 impl Usage {
     fn sum_totals(&self) -> i64 {
         let sum = self.totals.iter().fold(0u64, |sum, totals| {
-            sum.saturating_add(totals.charged_bytes.saturating_sub(totals.refunded_bytes))
+            sum.saturating_add(totals.get_net_bytes())
         });
         sum.try_into().unwrap_or(i64::MAX)
     }
@@ -102,6 +108,17 @@ impl Usage {
             self.totals.len() - 1
         });
         &mut self.totals[index]
+    }
+
+    /// A balance of release 0.5.0 also has the charges of processes whose totals were unknown when it was
+    /// copied, such as this one's predecessor. Removes them from `legacy_bytes`, down to the sender's value.
+    fn deduct_new_totals(&mut self, report: &AccountReport) {
+        for reported in &report.totals {
+            if (self.totals.iter()).all(|totals| totals.process_id != reported.process_id) {
+                let bytes = (self.legacy_bytes).saturating_sub_unsigned(reported.get_net_bytes());
+                self.legacy_bytes = self.legacy_bytes.min(bytes.max(report.legacy_bytes));
+            }
+        }
     }
 
     fn add_rate_time(&mut self, rate_time: Duration, now: Instant) {
@@ -229,6 +246,7 @@ impl UsageTable {
         }
         for entry in entries {
             let usage = self.get_usage_mut(&entry.account, now);
+            usage.deduct_new_totals(entry);
             for reported in &entry.totals {
                 let totals = usage.get_totals_mut(reported.process_id);
                 totals.charged_bytes = totals.charged_bytes.max(reported.charged_bytes);
@@ -384,6 +402,22 @@ mod tests {
         for report in [&refund, &charge, &refund] {
             merge_report(&mut receiver, report, now);
             assert_eq!(receiver.get_balance(&account, now).bytes, 10);
+        }
+    }
+
+    #[test]
+    fn predecessor_counts_once_after_a_balance_of_release_0_5_0() {
+        let (account, now) = (create_account("edge", 7), Instant::now());
+        let [mut predecessor, mut successor, mut peer] = [(); 3].map(|()| UsageTable::default());
+        let legacy_entries = |bytes| [(account.clone(), create_charge(bytes, 0))];
+        for (table, bytes) in [(&mut predecessor, 5), (&mut peer, 20)] {
+            table.add_legacy_charges(0, &legacy_entries(100), now);
+            table.add_own_charge(&account, create_charge(bytes, 0), now);
+        }
+        successor.merge_legacy_balances(0, &legacy_entries(105), now);
+        for (table, expected) in [(&predecessor, 105), (&peer, 125), (&predecessor, 125)] {
+            merge_report(&mut successor, &table.report_all_accounts(), now);
+            assert_eq!(successor.get_balance(&account, now).bytes, expected);
         }
     }
 
