@@ -44,12 +44,13 @@ impl Row<'_> {
     }
 }
 
-/// Tells a column of prefix lengths from one of counts, which soon has a number that is no valid length.
+/// Tells a column of prefix lengths from one of counts, in which most numbers are no valid length.
 #[derive(Default)]
 struct LengthColumnDetector {
     /// For the first row that would have more than one address.
     error: Option<anyhow::Error>,
-    has_other_number: bool,
+    length_count: usize,
+    other_count: usize,
 }
 
 impl LengthColumnDetector {
@@ -60,20 +61,23 @@ impl LengthColumnDetector {
         let address = row.network.addr();
         let network = (number.try_into().ok()).and_then(|length| IpNet::new(address, length).ok());
         match network.filter(|network| *network == network.trunc()) {
-            None => self.has_other_number = true,
-            Some(network) if network != row.network && self.error.is_none() => {
-                let error = anyhow!(
-                    "{number} may be a prefix length: write {network} or {}",
-                    row.network
-                );
-                self.error = Some(error.context(format!("line {line_number}")));
+            None => self.other_count += 1,
+            Some(network) if network != row.network => {
+                self.length_count += 1;
+                self.error.get_or_insert_with(|| {
+                    let error = anyhow!(
+                        "{number} may be a prefix length: write {network} or {}",
+                        row.network
+                    );
+                    error.context(format!("line {line_number}"))
+                });
             }
             Some(_) => {}
         }
     }
 
     fn check_rows(self) -> anyhow::Result<()> {
-        (self.error.filter(|_| !self.has_other_number)).map_or(Ok(()), Err)
+        (self.error.filter(|_| self.length_count > self.other_count)).map_or(Ok(()), Err)
     }
 }
 
@@ -125,7 +129,7 @@ pub fn visit_rows(
         };
         if let Some(network_index) = cells.iter().position(|cell| resembles_network(cell)) {
             has_row = true;
-            parse_row(&cells, network_index, &heading)
+            parse_row(line, &cells, network_index, &heading)
                 .and_then(|row| {
                     ensure!(
                         has_semicolon_heading || !(network_index == 1 && line.trim_start_matches(is_padding).starts_with(';')),
@@ -181,7 +185,21 @@ fn find_address(text: &str) -> Option<IpAddr> {
     })
 }
 
+/// Whether `address` is followed in its own column by the end of a range, as in `192.0.2.10 - 20`.
+fn starts_range(line: &str, address: &str) -> bool {
+    let rest = line.split_once(address).unwrap_or_default().1;
+    let column = rest.split([',', ';', '\t', '#']).next().unwrap_or_default();
+    let mut words = column.split(is_padding).filter(|word| !word.is_empty());
+    let range_end = match words.next() {
+        Some("-" | "\u{2013}" | "to") => words.next(),
+        word => word.and_then(|word| word.strip_prefix(['-', '\u{2013}'])),
+    };
+    let is_address_end = |text: &str| text.split('.').all(|part| part.parse::<u8>().is_ok());
+    !address.contains('/') && range_end.is_some_and(is_address_end)
+}
+
 fn parse_row<'a>(
+    line: &str,
     cells: &'a [&'a str],
     network_index: usize,
     heading: &'a [&'a str],
@@ -200,15 +218,8 @@ fn parse_row<'a>(
             "{other} follows {network}; write one network per line, and a range or a netmask as a prefix length"
         );
     }
-    // `192.0.2.10 - 20`
-    let range_end = match cells[network_index + 1..] {
-        ["-" | "\u{2013}" | "to", cell, ..] => Some(cell),
-        [cell, ..] => cell.strip_prefix(['-', '\u{2013}']),
-        [] => None,
-    };
-    let is_address_end = |text: &str| text.split('.').all(|part| part.parse::<u8>().is_ok());
     ensure!(
-        cells[network_index].contains('/') || !range_end.is_some_and(is_address_end),
+        !starts_range(line, cells[network_index]),
         "{} starts a range; write it as a prefix length, or one address per line",
         network.addr()
     );
@@ -305,6 +316,7 @@ mod tests {
         for text in [
             "192.0.2.8,30\n192.0.2.9,12",
             "Clients :: v1.2/3\n192.0.2.8 - crawler\n192.0.2.9 - - [10/Jan/2027]",
+            "192.0.2.8,-33.86,151.21\n192.0.2.9\t-\t200",
             "id;address\n;192.0.2.8\n2;192.0.2.9",
         ] {
             assert_eq!(parse_rows(text).unwrap().len(), 2, "{text:?}");
@@ -336,6 +348,7 @@ mod tests {
             ("- 2001:db8::/32\n::1", "line 1: 2001:db8:: must start"),
             ("from ip:192.0.2.7.\n::1", "line 1: 192.0.2.7 must start"),
             ("::1,128\n192.0.2.0,24", "line 2: 24 may be a prefix length"),
+            ("::,64\n::1,64\n192.0.2.0,24", "line 1: 64 may be a prefix"),
             ("192.0.2.10 - 20", "line 1: 192.0.2.10 starts a range"),
             ("192.0.2.10 -3.20", "line 1: 192.0.2.10 starts a range"),
             ("::1\n;192.0.2.0/24", "line 2: the line may be a comment"),
