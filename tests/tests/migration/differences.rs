@@ -179,10 +179,12 @@ fn classify_differences(case: &Case, expected: &Response, actual: &Response) -> 
             (_, [expected, actual]) if expected == actual => continue,
             ("date", [Some(_), Some(_)]) => continue,
             ("server", [_, None]) => "`Server`",
-            (
-                "cache-control",
-                [None, Some("no-cache, max-age=0, must-revalidate")] | [_, Some("no-store")],
-            ) => "`Cache-Control`",
+            ("cache-control", [None, Some("no-cache, max-age=0, must-revalidate")]) => {
+                "`Cache-Control`"
+            }
+            ("cache-control", [_, Some("no-store")]) if actual.get_header("location").is_some() => {
+                "`Cache-Control`"
+            }
             ("etag", [Some(_), Some(_)]) => "`ETag`",
             ("last-modified", [Some(_), Some(_)]) if case.target.ends_with('/') => {
                 "Date conditions"
