@@ -24,4 +24,4 @@ mod successor;
 mod table_versions;
 mod traffic;
 
-pub use operations::DrainForRemoval;
+pub use operations::{DrainForRemoval, DrainLease};

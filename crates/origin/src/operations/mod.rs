@@ -20,7 +20,7 @@ use splitkey_catalog::{Catalog, Command, state::ExtensionCommand};
 use splitkey_link::rpc::{Rejection, RequestId, Routes};
 use splitkey_replication::Replicator;
 
-pub use self::removal::DrainForRemoval;
+pub use self::removal::{DrainForRemoval, DrainLease};
 pub(crate) use self::{
     archive::Archive,
     page::create_page_router,

@@ -174,6 +174,14 @@ impl Relay {
         let _ = tokio::time::timeout(DRAIN_REQUEST_TIMEOUT, completion).await;
     }
 
+    /// Keeps sending new connections to other origins, and admits those of edges that have no other for
+    /// [`DRAIN_REQUEST_TIMEOUT`] more. It has no effect on a process that stops or has been replaced.
+    pub fn extend_request_wait(&self) {
+        for shard_index in 0..self.0.mailboxes.len() {
+            self.send_command(shard_index, Command::ExtendRequestWait);
+        }
+    }
+
     /// Undoes [`Self::wait_for_requests`], unless a drain has begun.
     pub fn cancel_request_wait(&self) {
         for shard_index in 0..self.0.mailboxes.len() {

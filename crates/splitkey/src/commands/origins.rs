@@ -6,7 +6,7 @@ use splitkey_catalog::{
     admin::{self, ClusterStatus, GroupNames, MemberChange, OriginRole},
 };
 use splitkey_link::{Endpoint, rpc, validate_name};
-use splitkey_origin::DrainForRemoval;
+use splitkey_origin::{DrainForRemoval, DrainLease};
 
 use crate::{
     admin::{Admin, AdminArguments},
@@ -19,8 +19,9 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds the origin's wait for the requests that are on their way.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
-/// Outlasts that wait and the removal. It ends the drain if the command is interrupted.
-const DRAIN_DURATION: Duration = Duration::from_secs(60);
+/// An interrupted command leaves the origin drained for this time.
+const DRAIN_LEASE_DURATION: Duration = Duration::from_secs(5);
+const DRAIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -127,21 +128,39 @@ pub async fn run(Arguments { action }: Arguments) -> anyhow::Result<()> {
             );
             let id = Some(admin::create_request_id(&rpc, &origins, QUORUM_TIMEOUT).await?);
             let drained = find_drainable_origin(&status, &name);
-            let set_drain = async |duration| {
+            let send_lease = async |duration, is_start| {
                 // The removal does not depend on an origin that has stopped answering.
                 if let Some(origin) = &drained {
-                    let request = rpc.invoke(DrainForRemoval, origin, &duration);
+                    let lease = DrainLease { duration, is_start };
+                    let request = rpc.invoke(DrainForRemoval, origin, &lease);
                     let _ = tokio::time::timeout(DRAIN_TIMEOUT, request).await;
                 }
             };
-            set_drain(DRAIN_DURATION).await;
-            if accept_data_loss {
-                declare_lost(&rpc, status, id, &name).await;
-            }
-            let change = MemberChange::RemoveOrigin(name.clone());
-            if let Err(error) = admin::submit_member_change(&rpc, &origins, id, &change).await {
-                set_drain(Duration::ZERO).await;
-                return Err(error);
+            // Keeps a renewal from arriving after the end of the drain.
+            let lease_lock = tokio::sync::Mutex::new(());
+            let removal = async {
+                send_lease(DRAIN_LEASE_DURATION, true).await;
+                if accept_data_loss {
+                    declare_lost(&rpc, status, id, &name).await;
+                }
+                let change = MemberChange::RemoveOrigin(name.clone());
+                let result = admin::submit_member_change(&rpc, &origins, id, &change).await;
+                if result.is_err() {
+                    let _guard = lease_lock.lock().await;
+                    send_lease(Duration::ZERO, false).await;
+                }
+                result
+            };
+            let renewal = async {
+                loop {
+                    tokio::time::sleep(DRAIN_RENEWAL_INTERVAL).await;
+                    let _guard = lease_lock.lock().await;
+                    send_lease(DRAIN_LEASE_DURATION, false).await;
+                }
+            };
+            tokio::select! {
+                result = removal => result?,
+                () = renewal => {}
             }
             print_outcome!(
                 "Removed {name}. Stop it, and delete it from `origins` in each configuration file."

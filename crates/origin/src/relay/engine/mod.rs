@@ -478,6 +478,11 @@ impl Engine {
         self.start_drain();
     }
 
+    /// Whether [`Self::announce_successor`] has been called.
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.environment.replacement_time.is_some()
+    }
+
     pub fn get_connection_count(&self) -> usize {
         self.connections.len()
     }

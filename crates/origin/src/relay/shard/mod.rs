@@ -52,6 +52,7 @@ pub(super) enum Command {
     AddLink(PeerIdentity, Box<RelayStream>, OwnedSemaphorePermit),
     /// The shard drops the sender when no connection expects a request.
     WaitForRequests(oneshot::Sender<()>),
+    ExtendRequestWait,
     CancelRequestWait,
     AnnounceSuccessor(Option<Successor>),
     /// The shard drops the sender when it ends.
@@ -238,6 +239,11 @@ impl Shard {
                 Ok(Command::WaitForRequests(signal)) => {
                     self.engine.start_request_wait(now);
                     self.request_wait = Some((signal, now + REQUEST_CHECK_INTERVAL));
+                }
+                Ok(Command::ExtendRequestWait) => {
+                    if self.drain_signals.is_empty() && !self.engine.is_replaced() {
+                        self.engine.start_request_wait(now);
+                    }
                 }
                 Ok(Command::CancelRequestWait) => {
                     self.request_wait = None;
