@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+import time
 
 import pytest
 
@@ -45,3 +46,10 @@ def deployed_cluster():
     """A running cluster of one origin and one edge with the deployed defaults."""
     with DeployedCluster() as running_cluster:
         yield running_cluster
+
+
+@pytest.fixture
+def single_utc_day():
+    """Waits for the next day if this one ends within 3 minutes, because quotas start again at 00:00 UTC."""
+    if (remaining_seconds := -time.time() % 86_400) < 180:
+        time.sleep(remaining_seconds + 1)

@@ -12,6 +12,8 @@ from regressions.support.commands import run_checked
 from regressions.support.programs import run_program, start_splitkey_proxy
 from regressions.support.tcp_proxies import TruncatingProxy
 
+pytestmark = pytest.mark.usefixtures("single_utc_day")
+
 
 @pytest.mark.bug("B1381", xfail=True)
 def test_multipart_resumptions_use_up_quota(deployed_cluster):

@@ -20,6 +20,8 @@ from regressions.support.cluster import KIB, MIB, Cluster, create_content, find_
 from regressions.support.commands import run_checked
 from regressions.support.http_client import fetch_path
 
+pytestmark = pytest.mark.usefixtures("single_utc_day")
+
 QUOTA_MIB = 32
 
 

@@ -11,6 +11,8 @@ from regressions.support.commands import crash_and_start_origins, run_checked
 from regressions.support.http_client import fetch_when_available
 from regressions.support.waiting import wait_until
 
+pytestmark = pytest.mark.usefixtures("single_utc_day")
+
 RULES = '[[rule]]\nname = "quota"\naction = "limit"\nbytes_per_day = "4 MiB"\n'
 
 

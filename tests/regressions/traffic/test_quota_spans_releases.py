@@ -10,6 +10,8 @@ from regressions.support.cluster import BINARY, MIB, Cluster, create_content
 from regressions.support.commands import run_checked
 from regressions.support.http_client import fetch_path
 
+pytestmark = pytest.mark.usefixtures("single_utc_day")
+
 # Ten times the interval at which origins share their counts, which no metric shows.
 EXCHANGE_SECONDS = 2
 

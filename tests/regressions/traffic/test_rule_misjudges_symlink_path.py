@@ -17,6 +17,8 @@ from regressions.support.commands import run_checked
 from regressions.support.http_client import get_response, get_response_status
 from regressions.support.waiting import wait_until
 
+pytestmark = pytest.mark.usefixtures("single_utc_day")
+
 
 def publish_site(cluster, files, symlinks, rules):
     source, rules_path = cluster.directory / "source", cluster.directory / "rules.toml"

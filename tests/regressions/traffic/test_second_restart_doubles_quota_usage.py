@@ -17,6 +17,8 @@ from regressions.support.commands import install_binary, run_checked
 from regressions.support.http_client import fetch_when_available
 from regressions.support.waiting import wait_until
 
+pytestmark = pytest.mark.usefixtures("single_utc_day")
+
 QUOTA_MIB = 24
 # Origins share their counts every 0.2 s, and a replaced process reports after 1 s. No metric shows either.
 EXCHANGE_SECONDS = 3
