@@ -36,7 +36,9 @@ impl BodyExtent {
                 && content_range.is_none()
                 && value.as_bytes().starts_with(b"multipart/byteranges")
         });
-        let range = content_range.and_then(parse_content_range);
+        let range = (content_range.and_then(parse_content_range)).filter(|&(start, end, _)| {
+            body_length.is_none_or(|length| start.checked_add(length) == end)
+        });
         let is_content =
             head.status == StatusCode::OK || range.is_some() || multipart_type.is_some();
         let etag = (head.headers.get(header::ETAG))
@@ -89,7 +91,7 @@ impl BodyExtent {
     }
 
     /// Returns how many bytes of `later` precede the rest, if it has the rest of the same version. A
-    /// server may ignore the range, as the site does for listings.
+    /// server may ignore the range, as the site does for listings, or send only a part of it.
     pub fn continue_with(&mut self, later: &Self) -> Result<u64, Error> {
         if later.status == StatusCode::FORBIDDEN || later.status.is_server_error() {
             return Err(Error::Status(later.status));
@@ -98,14 +100,17 @@ impl BodyExtent {
         let is_same_version = self.etag.is_some()
             && later.etag == self.etag
             && later.multipart_type == self.multipart_type
-            // Only equal lengths show that the parts' heads have not changed.
-            && (self.multipart_type.is_none() || self.end.and(later.end).is_some())
-            && is_consistent(self.end, later.end)
             && is_consistent(self.complete_length, later.complete_length);
+        // If the first response had no length, only `Content-Range` shows where the file ends. Without
+        // equal lengths, a 200 may hold just the range, and a multipart body other heads.
+        let has_content_range =
+            later.status == StatusCode::PARTIAL_CONTENT && !later.is_multipart();
+        let end = (self.end).or(later.complete_length.filter(|_| has_content_range));
+        let has_rest = later.end == end && end.is_some_and(|end| self.offset <= end);
         let skip_length = (self.offset.checked_sub(later.offset))
-            .filter(|_| is_same_version && later.end.is_none_or(|end| self.offset <= end))
+            .filter(|_| is_same_version && has_rest)
             .ok_or(Error::VersionChanged)?;
-        self.end = self.end.or(later.end);
+        self.end = end;
         self.complete_length = self.complete_length.or(later.complete_length);
         Ok(skip_length)
     }
@@ -141,8 +146,27 @@ mod tests {
             (206, vec![TAG, range("bytes 40-99/101")], Some(60), None),
             (206, vec![TAG, MULTIPART], Some(100), None),
             (404, vec![TAG], Some(100), None),
+            (200, vec![TAG], None, None),
+            (206, vec![TAG, range("bytes 40-99/100")], Some(100), None),
         ] {
             let mut extent = create_extent(200, &[TAG], Some(100));
+            extent.offset = 40;
+            let later = create_extent(status, &fields, length);
+            assert_eq!(extent.continue_with(&later).ok(), expected, "{later:?}");
+        }
+    }
+
+    #[test]
+    fn body_of_unknown_length_continues_only_with_a_range_to_the_end_of_the_file() {
+        let range = |value| ("content-range", value);
+        for (status, fields, length, expected) in [
+            (206, vec![TAG, range("bytes 39-99/100")], Some(61), Some(1)),
+            (206, vec![TAG, range("bytes 39-49/100")], Some(11), None),
+            (206, vec![TAG, range("bytes 39-49/*")], Some(11), None),
+            (200, vec![TAG], Some(61), None),
+            (200, vec![TAG], None, None),
+        ] {
+            let mut extent = create_extent(200, &[TAG], None);
             extent.offset = 40;
             let later = create_extent(status, &fields, length);
             assert_eq!(extent.continue_with(&later).ok(), expected, "{later:?}");
