@@ -56,7 +56,7 @@ impl Client {
         output: Output<'_>,
         mut report_progress: impl FnMut(u64, Option<u64>),
     ) -> Result<u64, Error> {
-        let mut unwritten_output = None;
+        let (mut unwritten_output, mut last_error) = (None, Error::VersionChanged);
         for _ in 0..=MAX_RESTARTS {
             let (mut file, completion) = match unwritten_output.take() {
                 Some(output) => output,
@@ -68,9 +68,10 @@ impl Client {
                     .try_for_each(|chunk| file.write_all(&chunk))
                     .map(|()| file)
             });
-            let mut received = 0;
+            let (mut received, mut has_response) = (0, false);
             let result = async {
                 let (head, mut body) = self.get(url).await?.into_parts();
+                has_response = true;
                 let total = head
                     .headers
                     .get(CONTENT_LENGTH)
@@ -89,12 +90,14 @@ impl Client {
             drop(sender);
             let file = join_output_task(writer).await?;
             match result {
-                // Closing a FIFO would end its reader.
-                Err(Error::VersionChanged) if received == 0 => {
-                    unwritten_output = Some((file, completion));
-                    continue;
-                }
-                Err(Error::VersionChanged) if matches!(completion, Completion::Rename(_)) => {
+                // A redirect's target that refuses a resumption may have expired, unlike `url`.
+                Err(error @ (Error::VersionChanged | Error::Status(_)))
+                    if has_response
+                        && (received == 0 || matches!(completion, Completion::Rename(_))) =>
+                {
+                    // Closing a FIFO would end its reader.
+                    unwritten_output = (received == 0).then_some((file, completion));
+                    last_error = error;
                     continue;
                 }
                 result => result?,
@@ -114,7 +117,7 @@ impl Client {
             }
             return Ok(received);
         }
-        Err(Error::VersionChanged)
+        Err(last_error)
     }
 }
 
