@@ -24,6 +24,12 @@ def test_slow_member_delays_its_region():
         def list_members():
             return cluster.list_origins()["read_groups"].get(slow_origin["region"], [])
 
+        def takes_regional_barrier():
+            regional_count = cluster.sum_metrics(partners[0], "regional_barriers")
+            for _ in range(20):
+                assert cluster.fetch_path("/file")[:2] == (200, b"new")
+            return cluster.sum_metrics(partners[0], "regional_barriers") > regional_count
+
         require_condition(wait_until(lambda: len(list_members()) == 3, 20), "the read group has formed")
         cluster.attach_edge(cluster.edges[0], partners[:1])
         with contextlib.nullcontext() if IS_CONTROL else starve_origin(cluster, slow_origin):
@@ -31,7 +37,5 @@ def test_slow_member_delays_its_region():
                 assert wait_until(lambda: list_members() == [origin["name"] for origin in partners], 30)
                 assert slow_origin["name"] in list_slow_members(cluster)
             assert cluster.start_publish({"file": b"new"}, config=cluster.create_admin_config(partners)).wait(60) == 0
-            regional_count = cluster.sum_metrics(partners[0], "regional_barriers")
-            for _ in range(20):
-                assert cluster.fetch_path("/file")[:2] == (200, b"new")
-            assert cluster.sum_metrics(partners[0], "regional_barriers") > regional_count
+            # After a change of the groups, barriers need a majority until the members have acknowledged it.
+            assert wait_until(takes_regional_barrier, 10)
